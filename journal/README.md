@@ -92,6 +92,7 @@ at its own time. [docs/](../docs) describes the present.
 | [memory-pool.md](memory-pool.md) | One pool for the clients' buffers |
 | [limits.md](limits.md) | Every bucket and budget of a validator, and why they stay apart |
 | [overload-causes.md](overload-causes.md) | Why overload fed itself |
+| [streams.md](streams.md) | Following apps without polling, and resuming without a gap |
 | [slow-clients.md](slow-clients.md) | Slow clients and shared buffers |
 
 ## Gateway and command line

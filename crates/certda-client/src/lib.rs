@@ -10,6 +10,7 @@ mod files;
 mod network_cache;
 mod old_certificates;
 mod reader;
+mod subscription;
 mod writer;
 mod writer_key_files;
 
@@ -20,6 +21,7 @@ pub use epoch_follower::EpochFollower;
 pub use files::*;
 pub use network_cache::NetworkCache;
 pub use reader::*;
+pub use subscription::{AppWatch, StateEvent};
 pub use writer::*;
 pub use writer_key_files::*;
 

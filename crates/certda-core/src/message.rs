@@ -5,8 +5,9 @@ use crate::{
     AppGrant, AppId, AppState, AppSummariesPage, AppUsage, AttestedHeader, Authentication,
     BlobHeader, BlobId, BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateClaim,
     CertificateKey, CertifiedAmendment, Codec, Completion, Delegation, Draft, DraftId, Epoch,
-    Fragment, Intent, Intents, Mark, PreparedAmendment, Proposal, Refusal, RoundPromise,
-    SignatureHint, StateHeader, Subject, Timestamp, ValidatorStatus, Vote, WriterRound,
+    Fragment, HeadChanges, HeadQuery, Intent, Intents, Mark, PreparedAmendment, Proposal, Refusal,
+    RoundPromise, SignatureHint, StateHeader, Subject, Timestamp, ValidatorStatus, Vote,
+    WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -204,6 +205,8 @@ pub enum Request {
     SubmitAmendment(Box<CertifiedAmendment>),
     /// `Confirmations`, with an item for each claim. Needs a validator's authentication.
     ConfirmCertificates { claims: List<CertificateClaim> },
+    /// `HeadChanges`, once there are any, or after 10 s. Needs no authentication.
+    WatchHeads(HeadQuery),
 }
 
 impl Request {
@@ -274,6 +277,7 @@ pub enum Response {
         lock: Option<Box<PreparedAmendment>>,
     },
     Confirmations(List<bool>),
+    HeadChanges(Box<HeadChanges>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

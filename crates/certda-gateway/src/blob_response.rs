@@ -39,7 +39,7 @@ pub fn create_download_response(content: impl DownloadContent) -> Response {
 }
 
 /// Apps choose the bytes, so a browser must download them and never interpret them.
-fn create_attachment_response(body: Body) -> Response {
+pub fn create_attachment_response(body: Body) -> Response {
     let headers = [
         (header::CONTENT_TYPE, "application/octet-stream"),
         (header::CONTENT_DISPOSITION, "attachment"),

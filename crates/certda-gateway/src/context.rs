@@ -1,6 +1,7 @@
 //! The state that handlers share, and the steps that every read goes through.
 
 use crate::access::WriteAccess;
+use crate::blob_cache::{BlobCache, CacheLookup};
 use crate::budget::{ByteBudget, Reservation};
 use crate::download::Download;
 use crate::error::{ApiError, Reason};
@@ -23,7 +24,7 @@ use certda_net::{ConnectionOwner, JobClass, create_following_pool};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -32,6 +33,8 @@ use tokio_util::task::TaskTracker;
 const WRITE_QUEUE_TIMEOUT_FACTOR: u32 = 3;
 /// `max_connections` divided by this is the number of reads that may wait for a state.
 const CONNECTIONS_PER_STATE_WAIT: usize = 4;
+/// `max_connections` divided by this are left to other requests by event streams and those reads.
+const CONNECTIONS_PER_RESERVED_ONE: usize = 4;
 /// Each holds a page of apps from every validator, and verifies their heads.
 const MAX_APP_LISTING_COUNT: usize = 2;
 
@@ -52,6 +55,7 @@ pub struct GatewayContext {
     pub waiting_writes: WaitingWrites,
     pub write_budget: WriteBudget,
     pub read_budget: Arc<ReadBudget>,
+    pub blob_cache: BlobCache,
     /// Apart from `read_budget`, where a lookup would queue behind every waiting blob read.
     lookup_budget: ByteBudget,
     lookup_shares: LookupShares,
@@ -62,7 +66,8 @@ pub struct GatewayContext {
     pub status: StatusCache,
     pub quorum_probe: QuorumProbe,
     pub access: WriteAccess,
-    state_waits: Arc<Semaphore>,
+    state_waits: Semaphore,
+    followers: Arc<Semaphore>,
     app_listings: Arc<Semaphore>,
     /// Cancelled when the gateway stops listening.
     pub shutdown: CancellationToken,
@@ -136,6 +141,7 @@ impl GatewayContext {
             waiting_writes: WaitingWrites::new(max_connections),
             write_budget: WriteBudget::new(&capacities, max_blob_bytes, queue_timeout),
             read_budget: Arc::new(ReadBudget::new(&capacities, max_blob_bytes)),
+            blob_cache: BlobCache::new(capacities.cache_bytes),
             lookup_budget: ByteBudget::new("lookup", capacities.lookup_bytes),
             lookup_shares: LookupShares::new(capacities.lookup_bytes / LOOKUP_BYTES),
             write_requests: TaskTracker::new(),
@@ -149,8 +155,11 @@ impl GatewayContext {
             },
             state_waits: Semaphore::new(
                 (max_connections.div_ceil(CONNECTIONS_PER_STATE_WAIT)).min(Semaphore::MAX_PERMITS),
-            )
-            .into(),
+            ),
+            followers: Arc::new(Semaphore::new(
+                (max_connections - max_connections.div_ceil(CONNECTIONS_PER_RESERVED_ONE))
+                    .min(Semaphore::MAX_PERMITS),
+            )),
             app_listings: Arc::new(Semaphore::new(MAX_APP_LISTING_COUNT)),
             shutdown: CancellationToken::new(),
         })
@@ -200,30 +209,49 @@ impl GatewayContext {
         sequence: u64,
         wait: Duration,
     ) -> Result<Verified<Certificate>, ApiError> {
-        let deadline = tokio::time::Instant::now() + wait;
         let look_up = || self.look_up_state(app_id, Some(sequence));
-        match look_up().await {
-            Err(error)
-                if matches!(error.reason, Reason::NotFound | Reason::Pending)
-                    && tokio::time::Instant::now() < deadline => {}
-            result => return result,
+        if wait.is_zero() {
+            return look_up().await;
         }
-        let permit = self.state_waits.clone().try_acquire_owned().map_err(|_| {
+        let _permits = match self.reserve_state_wait() {
+            Ok(permits) => permits,
+            Err(refusal) => {
+                return look_up().await.map_err(|error| match error.reason {
+                    Reason::NotFound | Reason::Pending => refusal,
+                    _ => error,
+                });
+            }
+        };
+        let watch = self.reader.watch_app(app_id);
+        let state = tokio::time::timeout(wait, watch.wait_for_state(sequence));
+        match self.shutdown.run_until_cancelled(state).await {
+            Some(Ok(Ok(certificate))) => Ok(certificate),
+            Some(Ok(Err(error @ ReadError::Expired { .. }))) => Err(error.into()),
+            // Only a quorum can deny the state.
+            Some(_) => look_up().await,
+            None => Err(Reason::Unavailable.with_message(format!(
+                "the gateway is shutting down before the end of wait={wait:?}; retry later"
+            ))),
+        }
+    }
+
+    fn reserve_state_wait(&self) -> Result<impl Sized, ApiError> {
+        let permit = self.state_waits.try_acquire().map_err(|_| {
             Reason::Overloaded.with_message(format!(
                 "one in {CONNECTIONS_PER_STATE_WAIT} of the {} connections is already waiting for a state; retry later",
                 self.limits.max_connections
             ))
         })?;
-        let reader = self.reader.with_permit(permit);
-        let state = tokio::time::timeout_at(deadline, reader.wait_for_state(app_id, sequence));
-        match self.shutdown.run_until_cancelled(state).await {
-            Some(Ok(certificate)) => Ok(certificate),
-            // A wait asks single validators, and only a quorum can deny the state.
-            Some(Err(_)) => look_up().await,
-            None => Err(Reason::Unavailable.with_message(format!(
-                "the gateway is shutting down before the end of wait={wait:?}; retry later"
-            ))),
-        }
+        Ok((permit, self.reserve_follower()?))
+    }
+
+    pub fn reserve_follower(&self) -> Result<OwnedSemaphorePermit, ApiError> {
+        self.followers.clone().try_acquire_owned().map_err(|_| {
+            Reason::Overloaded.with_message(format!(
+                "event streams and waiting reads already have all but one in {CONNECTIONS_PER_RESERVED_ONE} of the {} connections; retry later",
+                self.limits.max_connections
+            ))
+        })
     }
 
     /// Verifies an anonymous client's certificate, at a lower priority than writes.
@@ -260,16 +288,8 @@ impl GatewayContext {
         (self.lookup_budget.reserve(LOOKUP_BYTES, READ_QUEUE_TIMEOUT)).await
     }
 
-    /// Runs a read whose bytes count against the read budget until they have been sent.
-    pub async fn run_blob_read<F: Future<Output = Result<Bytes, ReadError>>>(
-        &self,
-        source: ConnectionOwner,
-        blob_id: BlobId,
-        read: impl Fn(Reader) -> F,
-    ) -> Result<Download, ApiError> {
-        let (start, budget) = (Instant::now(), self.read_budget.clone());
-        let (result, reservation) = budget.run_read(&self.reader, source, blob_id, read).await?;
-        let bytes = result.map_err(|error| match error {
+    fn describe_read_error(&self, error: ReadError, start: Instant) -> ApiError {
+        match error {
             ReadError::Unavailable { cause }
                 if self.overload_monitor.was_overloaded_since(start) =>
             {
@@ -278,9 +298,33 @@ impl GatewayContext {
                 ))
             }
             error => error.into(),
-        })?;
+        }
+    }
+
+    /// Runs a read whose bytes count against the read budget until they have been sent.
+    pub async fn run_blob_read<F: Future<Output = Result<Bytes, ReadError>>>(
+        &self,
+        source: ConnectionOwner,
+        blob_id: BlobId,
+        read: impl Fn(Reader) -> F,
+    ) -> Result<Download, ApiError> {
+        let (start, budget) = (Instant::now(), self.read_budget.clone());
+        let (bytes, reservation) = match self.blob_cache.find_blob(blob_id).await {
+            // The download may outlast the cache's entry.
+            CacheLookup::Hit(bytes) => {
+                let reservation = budget.reserve(source, bytes.len() as u64).await?;
+                (bytes, reservation)
+            }
+            CacheLookup::Miss(_guard) => {
+                let (result, reservation) =
+                    budget.run_read(&self.reader, source, blob_id, read).await?;
+                let bytes = result.map_err(|error| self.describe_read_error(error, start))?;
+                self.blob_cache.insert_blob(blob_id, bytes.clone());
+                self.metrics.retrieved_bytes.inc_by(bytes.len() as u64);
+                (bytes, reservation)
+            }
+        };
         self.metrics.read_latency.record_since(start);
-        self.metrics.retrieved_bytes.inc_by(bytes.len() as u64);
         Ok(Download {
             origin: Some((self.reader.clone(), source, blob_id)),
             bytes,

@@ -21,7 +21,7 @@ use tokio::sync::{Mutex, mpsc};
 /// A chunk has no parity or fragments, so one unit of the read budget covers it.
 const CHUNK_BYTES: usize = 256 << 10;
 /// A download is not preempted sooner after a read of its blob.
-const MIN_SEND_DURATION: Duration = Duration::from_secs(2);
+pub const MIN_SEND_DURATION: Duration = Duration::from_secs(2);
 
 pub struct Download {
     pub bytes: Bytes,

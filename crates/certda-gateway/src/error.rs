@@ -143,6 +143,12 @@ pub struct ErrorBody {
     error: ApiError,
 }
 
+impl From<ApiError> for ErrorBody {
+    fn from(error: ApiError) -> Self {
+        Self { error }
+    }
+}
+
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let status = self.reason.get_status_code();

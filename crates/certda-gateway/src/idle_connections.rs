@@ -1,7 +1,10 @@
 //! The HTTP connections without a request in progress. At the connection limit, the one that has been
-//! without a write for longest is closed for a new one.
+//! without a write for longest is closed for a new one. It first finishes its response, unless that
+//! belongs to a read and no other connection can be closed.
 
-use axum::http::{Method, StatusCode};
+use crate::routes::EVENT_STREAM_TYPE;
+use axum::http::{Method, StatusCode, header};
+use axum::response::Response;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,14 +24,18 @@ type IdleTable = Arc<Mutex<BTreeMap<IdleKey, CancellationToken>>>;
 #[derive(Default)]
 pub struct IdleConnections {
     table: IdleTable,
+    /// The closing connections that still send the response to a read.
+    downloads: IdleTable,
     connection_count: u64,
 }
 
 pub struct ConnectionActivity {
     table: IdleTable,
-    /// Of its last entry in `table`.
+    downloads: IdleTable,
+    /// Of its last entry in either table.
     key: Mutex<IdleKey>,
     has_request: AtomicBool,
+    has_read_response: AtomicBool,
     /// Once it is cancelled, the connection takes no further request.
     pub close_token: CancellationToken,
 }
@@ -40,22 +47,30 @@ impl IdleConnections {
         self.table.lock().insert(key, close_token.clone());
         ConnectionActivity {
             table: self.table.clone(),
+            downloads: self.downloads.clone(),
+            has_read_response: AtomicBool::new(false),
             key: Mutex::new(key),
             has_request: AtomicBool::new(false),
             close_token,
         }
     }
 
-    /// Each connection first finishes a response that it is still sending.
     pub fn close_oldest_connections(&self, max_count: usize) {
-        let (mut table, now) = (self.table.lock(), Instant::now());
-        for _ in 0..max_count {
-            match table.first_entry() {
-                Some(entry) if entry.key().0 <= now => entry.remove().cancel(),
-                _ => return,
-            }
+        if cancel_due_entries(&self.table, max_count) == 0 {
+            cancel_due_entries(&self.downloads, 1);
         }
     }
+}
+
+/// Returns how many it has cancelled.
+fn cancel_due_entries(table: &IdleTable, max_count: usize) -> usize {
+    let (mut table, now) = (table.lock(), Instant::now());
+    let cancel_first = |_| {
+        let entry = table.first_entry().filter(|entry| entry.key().0 <= now)?;
+        entry.remove().cancel();
+        Some(())
+    };
+    (0..max_count).map_while(cancel_first).count()
 }
 
 impl ConnectionActivity {
@@ -66,15 +81,21 @@ impl ConnectionActivity {
 
     pub fn record_request(&self) {
         self.has_request.store(true, Ordering::Relaxed);
+        self.has_read_response.store(false, Ordering::Relaxed);
         let key = *self.key.lock();
         self.table.lock().remove(&key);
     }
 
     /// Only a successful write extends the connection's time, or anonymous clients could keep every
     /// connection with one request a second. A refused client waits before its retry, so its
-    /// connection may be closed at once.
-    pub fn record_response(&self, method: &Method, status: StatusCode) {
-        let mut key = self.key.lock();
+    /// connection may be closed at once. Event streams have a limit of their own, and stay open.
+    pub fn record_response(&self, method: &Method, response: &Response) {
+        let content_type = response.headers().get(header::CONTENT_TYPE);
+        if method == Method::GET && content_type.is_some_and(|value| value == EVENT_STREAM_TYPE) {
+            return;
+        }
+        (self.has_read_response).store(method.is_safe(), Ordering::Relaxed);
+        let (mut key, status) = (self.key.lock(), response.status());
         if status == StatusCode::TOO_MANY_REQUESTS {
             key.0 = Instant::now();
         } else if status.is_success() && !method.is_safe() {
@@ -82,10 +103,23 @@ impl ConnectionActivity {
         }
         self.table.lock().insert(*key, self.close_token.clone());
     }
+
+    /// For a closing connection. Returns when it must abandon its response, and for a write never.
+    pub async fn wait_for_abort(&self) {
+        let abort_token = CancellationToken::new();
+        if self.has_read_response.load(Ordering::Relaxed) {
+            let mut key = self.key.lock();
+            self.table.lock().remove(&key);
+            key.0 = Instant::now() + MIN_IDLE_DURATION;
+            self.downloads.lock().insert(*key, abort_token.clone());
+        }
+        abort_token.cancelled().await;
+    }
 }
 
 impl Drop for ConnectionActivity {
     fn drop(&mut self) {
         self.table.lock().remove(self.key.get_mut());
+        self.downloads.lock().remove(self.key.get_mut());
     }
 }

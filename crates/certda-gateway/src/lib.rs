@@ -12,6 +12,7 @@ mod access;
 mod app_directories;
 mod app_scanner;
 mod background_query;
+mod blob_cache;
 mod blob_response;
 mod body_digest;
 mod budget;
@@ -26,6 +27,7 @@ mod lookup_shares;
 mod memory;
 mod metrics;
 mod preemption;
+mod range_download;
 mod read_budget;
 mod read_overload;
 mod readiness;
@@ -51,4 +53,6 @@ pub use token_file::BearerToken;
 // The parsers of request headers and paths, for the fuzz targets.
 pub use trusted_proxies::TrustedProxy;
 #[doc(hidden)]
-pub use {blob_response::create_blob_response, routes::parse_commitment};
+pub use {
+    blob_response::create_blob_response, routes::parse_commitment, routes::parse_event_cursor,
+};

@@ -30,6 +30,7 @@ pub struct BudgetCapacities {
     /// The part of `read_bytes` that large blobs may take.
     pub large_read_bytes: u64,
     pub lookup_bytes: u64,
+    pub cache_bytes: u64,
 }
 
 impl BudgetCapacities {
@@ -44,6 +45,7 @@ impl BudgetCapacities {
             read_bytes: max_buffered_bytes,
             large_read_bytes: (max_buffered_bytes - quarter_bytes).max(max_blob_bytes),
             lookup_bytes: quarter_bytes.max(LOOKUP_BYTES),
+            cache_bytes: max_buffered_bytes / 2,
         }
     }
 }
@@ -65,6 +67,7 @@ impl GatewayLimits {
             (MEMORY_PER_BLOB_BYTE, budgets.large_write_bytes),
             (MEMORY_PER_BLOB_BYTE, budgets.read_bytes),
             (1, budgets.lookup_bytes),
+            (1, budgets.cache_bytes),
         ];
         let products = terms.map(|(count, size)| count.saturating_mul(size));
         products.into_iter().fold(0, u64::saturating_add)

@@ -89,6 +89,11 @@ impl ReadBudget {
         self.total.get_reserved_bytes()
     }
 
+    /// The most that one read can reserve.
+    pub fn get_large_capacity_bytes(&self) -> u64 {
+        self.large_share.get_capacity_bytes()
+    }
+
     /// Runs `read` of `blob_id`, and returns its result with the reservation that covers it.
     ///
     /// The reservation grows when a fragment's header gives the size. If the budget lacks that much,
@@ -169,7 +174,8 @@ impl ReadBudget {
         reported_size
     }
 
-    async fn reserve(
+    /// Waits up to [`READ_QUEUE_TIMEOUT`] for `size` bytes.
+    pub async fn reserve(
         &self,
         source: ConnectionOwner,
         size: u64,
@@ -182,7 +188,8 @@ impl ReadBudget {
         })
     }
 
-    async fn wait_for_memory(&self, source: ConnectionOwner, size: u64) -> ReadReservation {
+    /// `size` is at most [`Self::get_large_capacity_bytes`].
+    pub async fn wait_for_memory(&self, source: ConnectionOwner, size: u64) -> ReadReservation {
         let is_large = size > MAX_SMALL_BODY_BYTES;
         let _turn = self.get_address_queue(source, is_large).lock_owned().await;
         let large_share = match is_large {

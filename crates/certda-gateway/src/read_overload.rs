@@ -47,9 +47,10 @@ impl Transport for OverloadMonitor {
         request: &Request,
     ) -> BoxFuture<'static, Result<Response, CallError>> {
         let (overload_times, start) = (self.overload_times.clone(), Instant::now());
+        let is_wait = matches!(request, Request::WatchHeads(_));
         let record_overload = move |result: &Result<_, _>| {
             if matches!(result, Err(CallError::Refused(Refusal::Overloaded)))
-                || (result.is_ok() && start.elapsed() > MAX_PROMPT_LATENCY)
+                || (result.is_ok() && !is_wait && start.elapsed() > MAX_PROMPT_LATENCY)
             {
                 overload_times.lock().insert(validator, Instant::now());
             }

@@ -109,6 +109,8 @@ impl Gateway {
         let mut background_tasks = JoinSet::new();
         background_tasks.spawn(serve_status_refreshes(context.clone()));
         background_tasks.spawn(follow_epochs(context.reader.clone()));
+        let swept = context.clone();
+        background_tasks.spawn(async move { swept.blob_cache.run_sweeps().await });
         background_tasks.spawn(self.scanner.run_scans(self.scan_requests));
 
         let router = create_router(context.clone());
@@ -225,7 +227,7 @@ async fn serve_connection(
         activity.record_request();
         let (activity, method) = (activity.clone(), request.method().clone());
         (router.call(half_close.observe_request(request)))
-            .inspect_ok(move |response| activity.record_response(&method, response.status()))
+            .inspect_ok(move |response| activity.record_response(&method, response))
     });
     let result = {
         let stream =
@@ -248,7 +250,11 @@ async fn serve_connection(
             None if !activity.has_request() => return,
             None => {
                 connection.as_mut().graceful_shutdown();
-                connection.await
+                tokio::select! {
+                    biased;
+                    result = connection => result,
+                    () = activity.wait_for_abort() => return,
+                }
             }
         }
     };

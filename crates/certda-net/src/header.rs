@@ -57,6 +57,7 @@ pub fn classify_request(request: &Request) -> (RequestClass, Option<AppId>) {
         | Request::ReportInvalidEncoding { .. }
         | Request::RelayState(_)
         | Request::GetAmendments { .. }
+        | Request::WatchHeads(_)
         | Request::GetAmendmentLock
         | Request::GetUsage { .. } => (Read, None),
         _ => (Peer, None),

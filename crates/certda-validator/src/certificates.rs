@@ -285,10 +285,16 @@ impl Validator {
                 .and_then(|vote| {
                     state.create_renewal(vote, &certificate, self.network.parameters())
                 });
+            let new_head = (state.is_new_head(&certificate))
+                .then(|| (certificate.subject.app_id(), certificate.timestamp));
             let record = Record::Certificate(certificate.into_verified().into_inner());
             let records = Vec::from_iter(renewal.into_iter().chain([record]));
             self.log.append(&mut state, &records)?;
+            if let Some((app_id, timestamp)) = new_head {
+                self.subscriptions.record_head(app_id, timestamp);
+            }
         }
+        self.subscriptions.wake_subscribers();
         self.certificates.has_appended.notify_waiters();
         Ok(())
     }

@@ -49,6 +49,7 @@ mod scrubber;
 mod session;
 mod status;
 mod submission_queue;
+mod subscriptions;
 mod survivor_inventory;
 mod tuning;
 mod upgrade_time;

@@ -141,6 +141,7 @@ pub fn run_wrapped_validator(
                 }
             }
         };
+        let shutdown = shutdown.map(|()| validator.end_subscriptions());
         let service = wrap(validator.clone());
         serve_own_address(config, &validator, (server, address), service, shutdown).await;
         if let Err(refusal) = validator.flush().await {

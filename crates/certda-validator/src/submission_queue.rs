@@ -1,12 +1,13 @@
 //! The certificates that apps have submitted, until a batch has verified them.
 //!
 //! A certificate costs less in a longer batch, and no healthy write waits for one. So a batch starts
-//! late, unless a reader or a lagging proposal needs it.
+//! late, unless a reader, a subscriber or a lagging proposal needs it.
 
 use crate::admission::AppAccount;
 use crate::tuning::{BATCH_DELAY, MAX_BATCH_LENGTH, MAX_QUEUED_CERTIFICATE_COUNT};
 use certda_core::{AppId, BatchItem, LOCK_WINDOW, Refusal};
 use parking_lot::Mutex;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,6 +46,28 @@ struct State {
     running_rounds: BTreeSet<u64>,
     is_urgent: bool,
     queued_count: usize,
+    /// The number of subscribers that wait for each app's states. `None` stands for every app.
+    watcher_counts: BTreeMap<Option<AppId>, usize>,
+}
+
+/// While it exists, a submitted state of its apps starts a round.
+pub(crate) struct StateInterest<'queue> {
+    queue: &'queue SubmissionQueue,
+    keys: Vec<Option<AppId>>,
+}
+
+impl Drop for StateInterest<'_> {
+    fn drop(&mut self) {
+        let counts = &mut self.queue.state.lock().watcher_counts;
+        for key in &self.keys {
+            if let Entry::Occupied(mut count) = counts.entry(*key) {
+                *count.get_mut() -= 1;
+                if *count.get() == 0 {
+                    count.remove();
+                }
+            }
+        }
+    }
 }
 
 impl SubmissionQueue {
@@ -58,6 +81,10 @@ impl SubmissionQueue {
         }
         if submission.item.certificate.subject.state_header().is_some() {
             state.state_rounds.insert(app_id, round);
+            let counts = &state.watcher_counts;
+            if counts.contains_key(&None) || counts.contains_key(&Some(app_id)) {
+                self.request_round(&mut state);
+            }
         }
         state.queued_count += 1;
         // A fast app must not reach the end of its window, and full batches gain nothing by waiting.
@@ -88,6 +115,24 @@ impl SubmissionQueue {
             self.request_round(&mut state);
         }
         Some(round)
+    }
+
+    /// Expedites the present and future states of `app_ids`, or of every app if it is empty.
+    pub fn watch_states(&self, app_ids: &[AppId]) -> StateInterest<'_> {
+        let mut keys = Vec::from_iter(app_ids.iter().copied().map(Some));
+        keys.extend(app_ids.is_empty().then_some(None));
+        let mut state = self.state.lock();
+        for key in &keys {
+            *state.watcher_counts.entry(*key).or_default() += 1;
+        }
+        let is_queued = |key: &Option<AppId>| match key {
+            Some(app_id) => state.queued.contains_key(app_id),
+            None => !state.queued.is_empty(),
+        };
+        if keys.iter().any(is_queued) {
+            self.request_round(&mut state);
+        }
+        StateInterest { queue: self, keys }
     }
 
     /// Returns once the state certificates that the app has submitted so far are appended or refused.

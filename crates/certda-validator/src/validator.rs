@@ -15,6 +15,7 @@ use crate::log::Log;
 use crate::metrics::Metrics;
 use crate::repair::Repair;
 use crate::status::Health;
+use crate::subscriptions::Subscriptions;
 use crate::upgrade_time::UpgradeTime;
 use certda_client::{Client, FileError, Reader};
 use certda_core::{
@@ -89,6 +90,7 @@ pub struct Validator {
     pub(crate) epochs: Epochs,
     pub(crate) admission: Admission,
     pub(crate) certificates: CertificateQueue,
+    pub(crate) subscriptions: Subscriptions,
     pub(crate) catch_up: watch::Sender<CatchUpStatus>,
     pub(crate) upgrade_time: UpgradeTime,
     pub(crate) completion: CompletionState,
@@ -178,6 +180,7 @@ impl Validator {
             log: Log::new(store.clone(), opened.apps),
             admission: Admission::new(&network, &limits),
             certificates: CertificateQueue::default(),
+            subscriptions: Subscriptions::default(),
             catch_up: watch::Sender::new(CatchUpStatus::new(lock_loss.is_some())),
             upgrade_time: UpgradeTime::new(
                 network.thresholds(),

@@ -1,10 +1,12 @@
 //! The first stage of a replay: an app's state certificates, in order, verified and linked.
 
-use super::{ReplayError, ReplayItem, ReplayOptions};
+use super::{Auditor, ReplayError, ReplayItem, ReplayOptions};
 use crate::reader::{Attempt, MAX_CHEAP_CERTIFICATE_COUNT, StateRange, retry_read};
-use crate::{ReadError, Reader};
+use crate::{AppWatch, ReadError, Reader};
 use certda_core::{AppId, Certificate, StateHeader, Verified};
 use futures::future::{join, join_all};
+use parking_lot::Mutex;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -13,10 +15,13 @@ const RANGE_LENGTH: u16 = 512;
 /// Certificates take up to a third of a replay's CPU time, and one range occupies one core.
 const CORES_PER_RANGE: usize = 3;
 const MAX_CONCURRENT_RANGES: usize = 8;
-/// How often a replay that follows an app asks one validator for the next state.
-const PROBE_INTERVAL: Duration = Duration::from_millis(200);
-/// How often it asks a quorum, which finds equivocations and states that the probes missed.
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// How often a replay that follows an app asks a quorum for what the subscription does not report:
+/// equivocations, pending states and outages.
 const QUORUM_INTERVAL: Duration = Duration::from_secs(10);
+/// All replays of one auditor take turns for those checks. So beyond 300 apps the interval grows,
+/// and their cost does not.
+const MIN_CHECK_SPACING: Duration = Duration::from_millis(33);
 
 /// Two certified headers that do not form a chain. With at most `f` faulty validators there are none.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -52,6 +57,11 @@ pub(super) struct Reported {
 
 pub(super) struct ChainCursor {
     reader: Reader,
+    /// Only with `follow`. It precedes the first quorum's answers, so it reports every later state.
+    watch: Option<AppWatch>,
+    /// The auditor's latest turn for a check, and this replay's own.
+    last_check_at: Arc<Mutex<Instant>>,
+    check_at: Option<Instant>,
     app_id: AppId,
     options: ReplayOptions,
     concurrent_range_count: usize,
@@ -71,17 +81,19 @@ pub(super) struct ChainCursor {
 
 impl ChainCursor {
     pub fn new(
-        reader: Reader,
+        auditor: &Auditor,
         app_id: AppId,
         options: ReplayOptions,
         reported: Reported,
-        core_count: usize,
     ) -> Self {
         Self {
-            concurrent_range_count: core_count
+            concurrent_range_count: (auditor.core_count)
                 .div_ceil(CORES_PER_RANGE)
                 .min(MAX_CONCURRENT_RANGES),
-            reader,
+            reader: auditor.reader.clone(),
+            watch: options.follow.then(|| auditor.reader.watch_app(app_id)),
+            last_check_at: auditor.last_check_at.clone(),
+            check_at: None,
             app_id,
             next_sequence: options.from,
             previous: options.previous,
@@ -114,15 +126,15 @@ impl ChainCursor {
             return Ok(Some(create_events([ReplayItem::PendingSequence(None)])));
         }
         let is_following = self.options.follow && self.next_sequence < self.get_sequence_limit();
-        let result = match self.quorum_asked_at {
-            None => self.read_head().await,
-            Some(_) if self.next_sequence < self.end_sequence => self.read_ranges().await,
-            Some(asked_at) if is_following && asked_at.elapsed() >= QUORUM_INTERVAL => {
-                self.read_head().await
-            }
-            Some(_) if is_locked => self.read_locked_range().await,
-            Some(asked_at) if is_following => self.probe_range(asked_at + QUORUM_INTERVAL).await,
-            Some(_) => return Ok(None),
+        let check_at = (self.quorum_asked_at.filter(|_| is_following))
+            .map(|asked_at| self.schedule_check(asked_at));
+        let result = match check_at {
+            _ if self.quorum_asked_at.is_none() => self.read_head().await,
+            _ if self.next_sequence < self.end_sequence => self.read_ranges().await,
+            Some(check_at) if check_at <= Instant::now() => self.read_head().await,
+            _ if is_locked => self.read_locked_range().await,
+            Some(check_at) => self.wait_for_range(check_at).await,
+            None => return Ok(None),
         };
         match result {
             Err(
@@ -132,7 +144,7 @@ impl ChainCursor {
                 },
             ) if self.options.follow => {
                 tracing::warn!(app_id = %self.app_id, "{error}; retrying");
-                sleep(PROBE_INTERVAL).await;
+                sleep(RETRY_INTERVAL).await;
                 Ok(Some(Vec::new()))
             }
             result => result.map(Some),
@@ -151,7 +163,7 @@ impl ChainCursor {
             let previous = self.reader.get_state(self.app_id, self.next_sequence - 1);
             previous.await.map_err(|error| self.locate_error(error))?;
         }
-        self.quorum_asked_at = Some(Instant::now());
+        (self.quorum_asked_at, self.check_at) = (Some(Instant::now()), None);
         self.state_count = view.next_sequence();
         self.end_sequence = match self.options.to {
             Some(_) if is_range_required => self.get_sequence_limit(),
@@ -242,15 +254,29 @@ impl ChainCursor {
         }
     }
 
-    async fn probe_range(&mut self, deadline: Instant) -> Result<Vec<ChainEvent>, ReplayError> {
-        let count = compute_range_length(self.next_sequence, self.get_sequence_limit());
-        let probes =
-            self.reader
-                .wait_for_states(self.app_id, self.next_sequence, count, PROBE_INTERVAL);
-        match timeout_at(deadline, probes).await {
-            Ok(states) => Ok(self.append_states(states)),
-            Err(_) => Ok(Vec::new()),
+    /// When to ask a quorum again. Takes a turn once `QUORUM_INTERVAL` has passed since `asked_at`.
+    fn schedule_check(&mut self, asked_at: Instant) -> Instant {
+        if asked_at.elapsed() < QUORUM_INTERVAL {
+            return asked_at + QUORUM_INTERVAL;
         }
+        *self.check_at.get_or_insert_with(|| {
+            let mut last_check_at = self.last_check_at.lock();
+            *last_check_at = Instant::now().max(*last_check_at + MIN_CHECK_SPACING);
+            *last_check_at
+        })
+    }
+
+    async fn wait_for_range(&mut self, deadline: Instant) -> Result<Vec<ChainEvent>, ReplayError> {
+        let from = self.next_sequence;
+        let Some(watch) = &self.watch else {
+            return Ok(Vec::new());
+        };
+        if (timeout_at(deadline, watch.wait_for_report(from)).await).is_err() {
+            return Ok(Vec::new());
+        }
+        let count = compute_range_length(from, self.get_sequence_limit());
+        let range = watch.read_states(from, count).await;
+        Ok(self.append_range(range.map_err(|error| self.locate_error(error))?))
     }
 
     /// Takes the prefix of `states` that continues the chain.

@@ -18,8 +18,10 @@ pub use pending::{ContestedState, PendingState};
 pub use replay::{ReplayError, ReplayItem, ReplayOptions};
 
 use crate::Reader;
+use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 /// The blob bytes of one fetch. At 512 KiB a blob and 100 validators, a request then carries about
 /// 11 fragments, which makes its fixed cost small.
@@ -52,6 +54,9 @@ pub struct Auditor {
     buffer_bytes: usize,
     /// One permit for each byte of `buffer_bytes`.
     buffer: Arc<Semaphore>,
+    batch_bytes: usize,
+    /// When the latest follower's turn to ask a quorum starts.
+    last_check_at: Arc<Mutex<Instant>>,
 }
 
 impl Auditor {
@@ -59,8 +64,22 @@ impl Auditor {
     /// more for the round trips, and at most 1 GiB.
     pub fn new(reader: Reader, core_count: usize) -> Self {
         let batch_count = core_count.saturating_add(3);
-        let buffer_bytes = MAX_BUFFER_BYTES.min(batch_count.saturating_mul(BATCH_BYTES));
+        let batch_count = batch_count.min(MAX_BUFFER_BYTES / BATCH_BYTES);
+        Self::with_batches(reader, core_count, batch_count, BATCH_BYTES)
+    }
+
+    /// Reads `batch_count` batches of `batch_bytes` ahead, and at most 1 GiB. A batch holds at least
+    /// one blob, and can exceed `batch_bytes` by one that is larger than those before it.
+    pub fn with_batches(
+        reader: Reader,
+        core_count: usize,
+        batch_count: usize,
+        batch_bytes: usize,
+    ) -> Self {
+        let buffer_bytes = (batch_count.saturating_mul(batch_bytes)).clamp(1, MAX_BUFFER_BYTES);
         Self {
+            batch_bytes,
+            last_check_at: Arc::new(Mutex::new(Instant::now())),
             reader,
             core_count,
             buffer_bytes,

@@ -4,9 +4,9 @@
 //! reserves its bytes in the auditor's buffer, and runs as a task of its own. The stream drains the
 //! batches in order.
 
+use super::Auditor;
 use super::chain::{BrokenLink, ChainCursor, ChainEvent, Reported};
 use super::follower::Follower;
-use super::{Auditor, BATCH_BYTES};
 use crate::reader::decode_blob;
 use crate::{FetchOutcome, ReadError, Reader};
 use bytes::Bytes;
@@ -147,13 +147,7 @@ impl Auditor {
         reported: Reported,
     ) -> ItemStream {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_BATCHES);
-        let cursor = ChainCursor::new(
-            self.reader.clone(),
-            app_id,
-            options,
-            reported,
-            self.core_count,
-        );
+        let cursor = ChainCursor::new(self, app_id, options, reported);
         let walk = self.clone().walk_chain(cursor, sender.clone());
         self.spawn_producer(sender, walk);
         // Dropping the items at the first error releases the buffer of the batches after it.
@@ -225,7 +219,7 @@ impl Auditor {
     async fn start_batch(&self, states: &mut Vec<Verified<Certificate>>) -> Option<ItemStream> {
         let estimate = self.reader.get_blob_size_estimate();
         let blob_bytes = estimate.map_or(self.buffer_bytes / 2, |size| size + BLOB_OVERHEAD_BYTES);
-        let blob_count = (BATCH_BYTES / blob_bytes).clamp(1, states.len());
+        let blob_count = (self.batch_bytes / blob_bytes).clamp(1, states.len());
         let reserved_bytes = self.buffer_bytes.min(blob_count * blob_bytes);
         let permit_count = u32::try_from(reserved_bytes).ok()?;
         let permit = self.buffer.clone().acquire_many_owned(permit_count).await;
@@ -268,7 +262,11 @@ impl Batch {
             let states = self.states.iter();
             let blob_ids: Vec<_> = states.map(|state| state.subject.blob_id()).collect();
             let fetch = self.reader.fetch_fragments(&blob_ids, self.max_bytes, &[]);
-            let outcomes = fetch.await;
+            let mut outcomes = fetch.await;
+            if outcomes.is_empty() {
+                // The reader's reservation has refused the size of a blob.
+                outcomes.push(FetchOutcome::Unavailable { fragment_count: 0 });
+            }
             let start_decoding = |(blob_id, outcome)| match outcome {
                 FetchOutcome::Fragments(fragments) => {
                     let decode = move |network: &_| decode_blob(network, blob_id, fragments);

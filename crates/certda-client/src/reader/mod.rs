@@ -36,7 +36,6 @@ mod renewals;
 mod retry;
 mod state;
 mod state_relay;
-mod state_wait;
 mod validator_clock;
 
 pub use app_usage::{AppSummary, AppSummaryPage};
@@ -55,6 +54,7 @@ pub(crate) use retry::{Attempt, retry_read};
 pub(crate) use state::StateRange;
 
 use crate::Client;
+use crate::subscription::SubscriptionSlot;
 use certda_core::{BlobId, InvalidEncodingProof, Network, Timestamp, Verified};
 use certda_net::JobClass;
 use claims::ClaimVerifier;
@@ -97,7 +97,7 @@ pub enum ReadError {
     NotFound,
 }
 
-/// Cheap to clone; clones share the ranking of validators. Caches no blob.
+/// Cheap to clone; clones share the ranking of validators and one subscription. Caches no blob.
 #[derive(Clone)]
 pub struct Reader {
     client: Client,
@@ -112,6 +112,7 @@ pub struct Reader {
     permit: Option<Arc<dyn Send + Sync>>,
     failure_signal: Option<Arc<Notify>>,
     job_class: JobClass,
+    pub(crate) subscription: SubscriptionSlot,
 }
 
 impl Reader {
@@ -128,6 +129,7 @@ impl Reader {
             permit: None,
             failure_signal: None,
             job_class: JobClass::Compute,
+            subscription: SubscriptionSlot::default(),
         }
     }
 
@@ -154,6 +156,16 @@ impl Reader {
     pub fn with_failure_signal(&self, signal: Arc<Notify>) -> Self {
         Self {
             failure_signal: Some(signal),
+            ..self.clone()
+        }
+    }
+
+    /// A clone for a task that outlives the caller's read.
+    pub(crate) fn without_permits(&self) -> Self {
+        Self {
+            resize_reservation: None,
+            permit: None,
+            failure_signal: None,
             ..self.clone()
         }
     }

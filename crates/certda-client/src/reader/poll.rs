@@ -98,13 +98,6 @@ impl<'a> Poll<'a> {
         Self::new(reader, request, usize::MAX, attempt)
     }
 
-    /// Asks one random validator. Ranks are ignored, because one that denies everything never fails.
-    pub fn new_single(reader: &'a Reader, request: Request, attempt: Attempt) -> Self {
-        let mut poll = Self::new(reader, request, 1, attempt);
-        poll.candidates = Vec::from_iter(reader.create_random_generator().choice(poll.candidates));
-        poll
-    }
-
     /// The network whose latest epoch the answers belong to.
     pub fn network(&self) -> &Arc<Network> {
         &self.network

@@ -17,12 +17,9 @@ use certda_core::{
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 /// One certificate is enough; the second request hides a slow validator.
 const FIRST_WAVE_SIZE: usize = 2;
-/// Bounds the probes that one wait has in flight.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(crate) enum StateRange {
     /// Not empty, and consecutive from the requested sequence.
@@ -150,39 +147,6 @@ impl Reader {
                 ),
             }),
         }
-    }
-
-    /// Asks one random validator for states that may not exist yet. `None` proves nothing, and
-    /// costs one request where a proof of absence costs `n`.
-    pub(crate) async fn probe_states(
-        &self,
-        app_id: AppId,
-        from: u64,
-        count: u16,
-    ) -> Option<Vec<Verified<Certificate>>> {
-        let request = Request::GetStates {
-            app_id,
-            from,
-            count,
-        };
-        let attempt = Attempt::new(self.client.timeout, PROBE_TIMEOUT);
-        let answer = Poll::new_single(self, request, attempt)
-            .receive_answer()
-            .await?;
-        let Response::States(mut states) = answer.response else {
-            return None;
-        };
-        let run = take_consecutive_states(&mut states, app_id, from, count);
-        if run.is_empty() {
-            return None;
-        }
-        let certificates = self.accept_states(run, attempt).await;
-        let (ranking, validator) = (&self.state_ranking, answer.validator);
-        match certificates {
-            Ok(_) => ranking.record_success(validator, answer.sent_at, answer.latency),
-            Err(failure) => ranking.record_failure(validator, answer.sent_at, failure),
-        }
-        certificates.ok()
     }
 
     /// Verifies `certificates` in one batch. `None` if any is invalid.

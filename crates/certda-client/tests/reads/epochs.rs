@@ -429,3 +429,34 @@ fn the_cache_never_goes_back_and_refuses_a_rival_history() {
     cache.store_network(&advance_epochs(&first, 1)).unwrap();
     assert_eq!(get_epoch(&first).unwrap(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_continues_across_a_change_and_takes_an_old_head_only_from_f_plus_1() {
+    for is_all_apps in [false, true] {
+        let epochs = Epochs::new(None);
+        let reader = epochs.create_reader();
+        let batches = match is_all_apps {
+            true => reader.follow_all_states(Timestamp(0)),
+            false => reader.follow_states([(epochs.app_id, 0)]),
+        };
+        let mut events = batches.flat_map(futures::stream::iter);
+        let mut collect_states = async || {
+            let get_state = async |event| match event {
+                StateEvent::State(certificate) => Some(certificate),
+                _ => None,
+            };
+            let events = events.by_ref().take_until(sleep(Duration::from_secs(15)));
+            events.filter_map(get_state).collect::<Vec<_>>().await
+        };
+        assert_eq!(collect_states().await, epochs.states);
+        epochs.advance_epochs(2);
+        // The first epoch's keys may leak only once the reader has left it.
+        assert_eq!(collect_states().await, []);
+        assert_eq!(reader.client().network.epoch(), Epoch(2));
+        epochs.store_certificate(LIARS, &epochs.certify_successor(2));
+        assert_eq!(collect_states().await, []);
+        let genuine = epochs.certify_successor(2);
+        epochs.store_certificate(3..10, &genuine);
+        assert_eq!(collect_states().await, [genuine]);
+    }
+}

@@ -15,4 +15,5 @@ mod scripted_network;
 mod scripted_validator;
 mod slow_validators;
 mod states;
+mod subscriptions;
 mod views;

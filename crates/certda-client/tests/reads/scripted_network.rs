@@ -8,10 +8,11 @@ use certda_net::{CallError, Environment, JobClass, Transport};
 use futures::future::{BoxFuture, FutureExt, pending};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(2);
 pub const TIMEOUT: Duration = Duration::from_secs(10);
@@ -24,6 +25,8 @@ pub struct ScriptedNetwork {
     validators: Mutex<Vec<ScriptedValidator>>,
     random: Mutex<fastrand::Rng>,
     started_at: Instant,
+    this: Weak<Self>,
+    has_update: Notify,
     /// How far the readers' clock is ahead of the true time, in milliseconds.
     pub reader_clock_offset_ms: AtomicI64,
 }
@@ -37,7 +40,9 @@ impl ScriptedNetwork {
         let keys: Vec<_> = (0..validator_count)
             .map(testing::create_validator_keys)
             .collect();
-        Arc::new(Self {
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            has_update: Notify::new(),
             network: testing::create_network_with_retention(validator_count, retention),
             validators: Mutex::new(vec![ScriptedValidator::default(); keys.len()]),
             keys,
@@ -77,6 +82,7 @@ impl ScriptedNetwork {
         update: impl FnMut(&mut ScriptedValidator),
     ) {
         self.get_validators(range).iter_mut().for_each(update);
+        self.has_update.notify_waiters();
     }
 
     pub fn update_all(&self, update: impl FnMut(&mut ScriptedValidator)) {
@@ -253,6 +259,48 @@ impl Transport for ScriptedNetwork {
         validator: ValidatorIndex,
         request: &Request,
     ) -> BoxFuture<'static, Result<Response, CallError>> {
+        let Request::WatchHeads(query) = request.clone() else {
+            return self.answer_call(validator, request);
+        };
+        let network = self.this.upgrade().unwrap();
+        Box::pin(async move {
+            let wait = network.wait_for_changes(validator, &query);
+            let _ = timeout(Duration::from_secs(10), wait).await;
+            (network.answer_call(validator, &Request::WatchHeads(query))).await
+        })
+    }
+
+    fn notify(&self, _: ValidatorIndex, _: &Request) {}
+
+    fn received_bytes(&self) -> u64 {
+        0
+    }
+}
+
+impl ScriptedNetwork {
+    /// A faulty validator does not wait.
+    async fn wait_for_changes(&self, validator: ValidatorIndex, query: &HeadQuery) {
+        while let Some(cursor) = query.cursor {
+            let has_update = self.has_update.notified();
+            {
+                let validator = &self.validators.lock()[validator.to_usize()];
+                if !matches!(
+                    validator.behavior,
+                    Behavior::Honest | Behavior::Distant { .. }
+                ) || (validator.changes).has_changes(&query.app_ids.0, cursor.position)
+                {
+                    return;
+                }
+            }
+            has_update.await;
+        }
+    }
+
+    fn answer_call(
+        &self,
+        validator: ValidatorIndex,
+        request: &Request,
+    ) -> BoxFuture<'static, Result<Response, CallError>> {
         let mut validators = self.validators.lock();
         let neighbor_index = (validator.to_usize() + 1) % validators.len();
         let [validator, neighbor] = validators
@@ -271,12 +319,6 @@ impl Transport for ScriptedNetwork {
             Some(result) => sleep(delay).map(|()| result).boxed(),
             None => pending().boxed(),
         }
-    }
-
-    fn notify(&self, _: ValidatorIndex, _: &Request) {}
-
-    fn received_bytes(&self) -> u64 {
-        0
     }
 }
 

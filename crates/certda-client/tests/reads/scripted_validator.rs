@@ -56,6 +56,7 @@ pub struct ScriptedValidator {
     pub fragments: BTreeMap<BlobId, Fragment>,
     pub certificates: BTreeMap<CertificateKey, Certificate>,
     pub apps: BTreeMap<AppId, AppState>,
+    pub changes: ChangeLog,
     pub usage: BTreeMap<AppId, AppUsage>,
     pub last_expired: Option<Certificate>,
     pub has_unresolved_vote: bool,
@@ -69,7 +70,13 @@ pub struct ScriptedValidator {
 
 impl ScriptedValidator {
     pub fn apply_record(&mut self, app_id: AppId, record: &Record) {
-        self.apps.entry(app_id).or_default().apply_record(record);
+        let state = self.apps.entry(app_id).or_default();
+        let next_sequence = state.next_sequence();
+        state.apply_record(record);
+        if let Some(head) = (state.head.as_ref()).filter(|_| state.next_sequence() > next_sequence)
+        {
+            self.changes.record_change(app_id, head.timestamp);
+        }
     }
 
     pub fn store_certificate(&mut self, certificate: &Certificate) {
@@ -145,6 +152,12 @@ impl ScriptedValidator {
                 return Some(Err(CallError::Refused(Refusal::CatchingUp)));
             }
             (_, Response::Usage(usages)) => self.shorten_list(&mut usages.0),
+            (_, Response::HeadChanges(changes)) => {
+                self.alter_certificates(&mut changes.heads.0);
+                if self.is_forging() {
+                    (changes.resolved_until, changes.has_more) = (Timestamp(u64::MAX), true);
+                }
+            }
             (_, Response::Certificates(certificates)) => {
                 self.alter_certificates(&mut certificates.0)
             }
@@ -349,6 +362,19 @@ impl ScriptedValidator {
                 },
             },
             Request::GetAmendments { .. } => Response::Amendments(List(Vec::new())),
+            Request::WatchHeads(query) => {
+                let (app_ids, cursor, has_more) = self.changes.select_changes(0, query);
+                let heads = (app_ids.iter()).filter_map(|id| self.apps.get(id)?.head.clone());
+                Response::HeadChanges(Box::new(HeadChanges {
+                    heads: take_page(heads),
+                    cursor,
+                    has_more,
+                    resolved_until: match self.has_unresolved_vote || has_more {
+                        true => Timestamp(0),
+                        false => self.time - Parameters::default().vote_window,
+                    },
+                }))
+            }
             _ => panic!("a reader sent {request:?}"),
         }
     }

@@ -5,6 +5,8 @@ mod alt_da_commitment;
 mod alt_da_path;
 mod amendments;
 mod app_list;
+mod block_ranges;
+mod events;
 mod headers;
 mod large_heads;
 mod monitoring;
@@ -16,6 +18,7 @@ mod schemas;
 mod writes;
 
 pub use alt_da_commitment::parse_commitment;
+pub use events::{EVENT_STREAM_TYPE, parse_event_cursor};
 pub use openapi::generate_openapi;
 
 use crate::context::GatewayContext;
@@ -55,6 +58,8 @@ fn create_api_router() -> OpenApiRouter<Arc<GatewayContext>> {
         .routes(routes!(app_list::list_apps))
         .routes(routes!(amendments::list_amendments))
         .routes(routes!(reads::get_head))
+        .routes(routes!(block_ranges::get_blocks))
+        .routes(routes!(events::stream_events))
         .routes(routes!(reads::get_blob))
         .routes(routes!(reads::get_invalid_encoding_proof))
         .routes(routes!(range_proof::get_range_proof))

@@ -1,7 +1,7 @@
 //! The OpenAPI description: the handlers' own, plus what the middleware and the shared steps add.
 
-use super::create_api_router;
 use super::headers::{CROSS_ORIGIN_HEADERS, DEFAULT_HEADERS};
+use super::{EVENT_STREAM_TYPE, create_api_router};
 use crate::error::{MESSAGE_HEADER, REASON_HEADER};
 use utoipa::openapi::header::{Header, HeaderBuilder};
 use utoipa::openapi::path::{Operation, ParameterBuilder, ParameterIn};
@@ -114,6 +114,11 @@ fn declare_headers(
             names_blob && path.contains("/blocks/"),
             "certda-certificate",
             "The state's certificate file in hex.",
+        ),
+        (
+            response.content.contains_key(EVENT_STREAM_TYPE),
+            "x-accel-buffering",
+            "`no`, so that nginx passes each event on at once.",
         ),
         (is_download, "content-disposition", "`attachment`"),
         (

@@ -6,9 +6,10 @@ use axum::extract::{MatchedPath, Query, Request};
 const WAIT_ADVICE: &str = "only a GET of states/{sequence} or blocks/{sequence} can wait";
 
 /// The route, the parameter's name, and what to request instead.
-const MISPLACED_PARAMETERS: [(&str, &str, &str); 6] = [
+const MISPLACED_PARAMETERS: [(&str, &str, &str); 7] = [
     ("/v1/apps", "wait", WAIT_ADVICE),
     ("/v1/apps/{app_id}/head", "wait", WAIT_ADVICE),
+    ("/v1/apps/{app_id}/blocks", "wait", WAIT_ADVICE),
     ("/v1/blobs/{blob_id}", "wait", WAIT_ADVICE),
     ("/v1/blobs/{blob_id}/proof", "wait", WAIT_ADVICE),
     (

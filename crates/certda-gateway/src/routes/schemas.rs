@@ -52,7 +52,7 @@ pub struct BlobCertificate {
 pub struct StateCertificate {
     #[serde(flatten)]
     blob: BlobCertificate,
-    sequence: u64,
+    pub sequence: u64,
     state_root: String,
     header_hash: String,
     previous_header_hash: String,

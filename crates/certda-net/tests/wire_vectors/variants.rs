@@ -4,6 +4,12 @@ use crate::values::*;
 use certda_core::*;
 use certda_net::RequestClass;
 
+const FEED_CURSOR: FeedCursor = FeedCursor {
+    feed_id: 1,
+    position: 3,
+    listing_end: 2,
+};
+
 pub fn list_requests() -> Vec<Request> {
     let blob_ids = || List(vec![BLOB_ID, PROOF_BLOB_ID]);
     let [blob_body, state_body] = list_proposal_bodies();
@@ -185,6 +191,11 @@ pub fn list_requests() -> Vec<Request> {
         Request::ConfirmCertificates {
             claims: List(list_certificate_claims().into()),
         },
+        Request::WatchHeads(HeadQuery {
+            app_ids: List(vec![APP_ID]),
+            cursor: Some(FEED_CURSOR),
+            since: Timestamp(4),
+        }),
     ]
 }
 
@@ -281,6 +292,12 @@ pub fn list_responses() -> Vec<Response> {
             lock: Some(Box::new(create_prepared_amendment())),
         },
         Response::Confirmations(List(vec![true, false])),
+        Response::HeadChanges(Box::new(HeadChanges {
+            heads: List(Vec::from_iter(create_app_state().head)),
+            cursor: FEED_CURSOR,
+            has_more: false,
+            resolved_until: Timestamp(4),
+        })),
     ]
 }
 

@@ -36,6 +36,11 @@ impl CompletionState {
                 .any(|prefixes| prefixes.binary_search(&prefix).is_ok())
     }
 
+    /// Every older vote of this validator is resolved or undecided. `None` before the first scan.
+    pub fn get_unresolved_vote_age(&self) -> Option<Duration> {
+        Some(self.summary.lock().votes_resolved_until?.elapsed())
+    }
+
     pub fn has_undecided_peer(&self) -> bool {
         !self.peer_undecided_blobs.lock().is_empty()
     }

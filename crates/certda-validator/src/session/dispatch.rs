@@ -126,6 +126,12 @@ impl ValidatorSession {
                 }
                 Ok(response)
             }
+            Request::WatchHeads(query) => {
+                validator.wait_for_head_changes(&self.waits, &query).await?;
+                let read =
+                    |_| async { Ok(ReadOutput::Response(validator.read_head_changes(&query))) };
+                self.run_read(ReadKind::Head, reservation, read).await
+            }
             Request::GetPromises { blob_ids }
                 if blob_ids.0.len() == 1 && self.state.lock().peer.is_none() =>
             {

@@ -6,6 +6,7 @@ mod frames;
 mod writes;
 
 use crate::admission::{ConnectionAccount, Reservation};
+use crate::subscriptions::ConnectionWaits;
 use crate::validator::Validator;
 use authentication::AuthenticatedApp;
 use certda_core::{AppId, ChannelBinding, Refusal, Request, Response, ValidatorIndex};
@@ -27,6 +28,7 @@ struct ValidatorSession {
     source: IpAddr,
     binding: ChannelBinding,
     state: Mutex<SessionState>,
+    waits: ConnectionWaits,
 }
 
 #[derive(Default)]
@@ -51,6 +53,7 @@ impl Service for Validator {
             source,
             binding,
             state: Mutex::default(),
+            waits: ConnectionWaits::default(),
         })
     }
 

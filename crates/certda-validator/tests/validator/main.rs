@@ -21,5 +21,6 @@ mod repetition;
 mod rival_requests;
 mod shared_connections;
 mod slow_disk;
+mod subscriptions;
 mod takeovers;
 mod voting;

@@ -2,7 +2,7 @@
 
 use crate::audit::{post_blocks, run_lines};
 use crate::audit_export::read_manifest;
-use crate::harness::{Workspace, wait_until};
+use crate::harness::{Workspace, format_root, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader};
@@ -57,4 +57,58 @@ fn an_export_fails_after_its_follower_was_killed_in_an_outage() {
     workspace.run_json("localnet resume --dir net 0 1");
     workspace.run_json(export);
     workspace.run_json("audit verify-export export");
+}
+
+#[test]
+fn a_replay_takes_several_apps_and_a_start_time_and_a_follower_finds_a_new_app() {
+    let workspace = Workspace::with_localnet("--apps 3");
+    let post_block = |app_index: u8, sequence: u8| {
+        workspace.write_blob("block", 10);
+        let root = format_root(sequence);
+        workspace.run_json(&format!(
+            "post block --state-root {root} --sequence {sequence} --app-dir net/apps/app-{app_index}"
+        ))
+    };
+    let get_app_id = |state: &Value| state["app_id"].as_str().unwrap().to_owned();
+    let app_ids = [0, 1].map(|app_index| get_app_id(&post_block(app_index, 0)));
+    let since = post_block(0, 1)["timestamp_ms"].clone();
+    let several = format!("--app-id {} --app-id {}", app_ids[0], app_ids[1]);
+    for (options, expected) in [
+        (several.clone(), (2, 3)),
+        (
+            format!("{several} --since {since} --output-dir export"),
+            (2, 1),
+        ),
+        (format!("--all --since {since}"), (1, 1)),
+        ("--all --since 1h".to_owned(), (2, 3)),
+    ] {
+        let summary = workspace.run_json(&format!("audit replay {options}"));
+        let counts = (&summary["app_count"], &summary["block_count"]);
+        assert_eq!(
+            counts,
+            (&json!(expected.0), &json!(expected.1)),
+            "{options}"
+        );
+    }
+    workspace.run_json("audit verify-export export");
+    run_lines(
+        &workspace,
+        &format!("audit replay {several} --since 1h --output-dir export"),
+        2,
+    );
+
+    let command = format!("audit replay --all --follow --json --since {since}");
+    let mut follower = workspace.build_command(&command).spawn().unwrap();
+    let lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    let mut lines = lines.map(|line| line.unwrap().parse::<Value>().unwrap());
+    assert_eq!(lines.next().unwrap()["sequence"], 1);
+    for (app_index, sequence) in [(2, 0), (1, 1), (0, 2)] {
+        let (state, line) = (post_block(app_index, sequence), lines.next().unwrap());
+        assert_eq!(
+            (&line["app_id"], &line["sequence"]),
+            (&state["app_id"], &json!(sequence))
+        );
+    }
+    kill_process(Pid::from_child(&follower), Signal::TERM).unwrap();
+    assert!(follower.wait().unwrap().success());
 }

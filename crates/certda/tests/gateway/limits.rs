@@ -292,8 +292,7 @@ async fn anonymous_requests_on_every_connection_delay_a_write_only_briefly() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: unread downloads hold every connection")]
-async fn known_issue_unread_downloads_on_every_connection_delay_no_write() {
+async fn unread_downloads_on_every_connection_delay_no_write() {
     let network = TestNetwork::start_with("");
     let options = "--app-dir apps/app-0 --max-connections 1 --client-timeout 10m";
     let gateway = network.start_gateway(options).await;
@@ -304,7 +303,7 @@ async fn known_issue_unread_downloads_on_every_connection_delay_no_write() {
     download.read_u8().await.unwrap();
     let write = expect_json(gateway.put_block(0, "block"));
     let result = tokio::time::timeout(std::time::Duration::from_secs(5), write).await;
-    result.expect("known issue: unread downloads hold every connection");
+    result.expect("unread downloads hold every connection");
 }
 
 #[tokio::test]

@@ -25,6 +25,7 @@ mod read_budget;
 mod revocation;
 mod sequences;
 mod status;
+mod streams;
 mod support;
 mod waits;
 mod writer_keys;

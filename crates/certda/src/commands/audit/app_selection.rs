@@ -3,15 +3,19 @@
 use super::export::get_sequence;
 use super::replay_arguments::ReplayArguments;
 use anyhow::{Context, Result};
-use certda_client::{ReadError, Reader};
+use certda_client::{AppView, ReadError, Reader, StateEvent};
 use certda_core::{AppId, Timestamp};
 use futures::future::try_join;
-use futures::{FutureExt, Stream, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::sleep;
 
-/// How often `--all --follow` looks for new apps.
+/// How often `--all --follow` lists the apps, for each `APPS_PER_INTERVAL` of them. That finds the
+/// ones which only have a pending state or an equivocation: the subscription reports all others.
 const APP_LIST_INTERVAL: Duration = Duration::from_secs(30);
+const APPS_PER_INTERVAL: usize = 1000;
+const MAX_CONCURRENT_LOOKUPS: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct SelectedApp {
@@ -19,6 +23,16 @@ pub struct SelectedApp {
     pub state_count: u64,
     /// The sequence after the last one that may have been acknowledged without a submitted certificate, or 0.
     pub locked_end_sequence: u64,
+    /// Where `--since` starts.
+    pub first_sequence: Option<u64>,
+}
+
+#[derive(Clone)]
+pub struct AppSelector {
+    reader: Reader,
+    since: Option<Timestamp>,
+    /// Whether `--all` omits the apps that have done nothing since then. An export needs them all.
+    skips_idle_apps: bool,
 }
 
 /// The number of states of `app_id`, once its locked headers are certified or ruled out.
@@ -32,50 +46,113 @@ pub async fn wait_for_state_count(reader: &Reader, app_id: AppId) -> u64 {
     }
 }
 
-/// Also returns the validators' time. With `--follow`, it waits through an outage.
-pub async fn select_apps(
-    reader: &Reader,
-    arguments: &ReplayArguments,
-) -> Result<(Vec<SelectedApp>, Timestamp)> {
-    loop {
-        let time = reader
-            .get_validator_time()
-            .map(|time| time.context("cannot read the validators' time"));
-        match try_join(count_states(reader, arguments.app_id), time).await {
-            Err(error) if arguments.follow => tracing::warn!("{error:#}; retrying"),
-            result => return result,
+impl AppSelector {
+    pub fn new(reader: Reader, arguments: &ReplayArguments) -> Self {
+        let now = reader.client().environment.now();
+        Self {
+            reader,
+            since: arguments.since.map(|since| since.resolve_time(now)),
+            skips_idle_apps: arguments.output_dir.is_none(),
         }
-        sleep(RETRY_INTERVAL).await;
     }
-}
 
-pub fn watch_apps(reader: Reader) -> impl Stream<Item = Vec<SelectedApp>> {
-    stream::unfold(reader, |reader| async {
-        sleep(APP_LIST_INTERVAL).await;
-        let apps = count_states(&reader, None).await;
-        let apps = apps.inspect_err(|error| tracing::warn!("{error:#}"));
-        Some((apps.unwrap_or_default(), reader))
-    })
-}
-
-/// Of `app_id`, or of every app.
-async fn count_states(reader: &Reader, app_id: Option<AppId>) -> Result<Vec<SelectedApp>> {
-    let views = match app_id {
-        Some(app_id) => {
-            let view = reader.get_app(app_id).await;
-            vec![(
-                app_id,
-                view.with_context(|| format!("cannot read the head of app {app_id}"))?,
-            )]
+    /// Also returns the validators' time. With `--follow`, it waits through an outage.
+    pub async fn select_apps(
+        &self,
+        arguments: &ReplayArguments,
+    ) -> Result<(Vec<SelectedApp>, Timestamp)> {
+        loop {
+            let time = (self.reader.get_validator_time())
+                .map(|time| time.context("cannot read the validators' time"));
+            let apps = async {
+                match arguments.all {
+                    true => Ok(self.list_apps().await?.0),
+                    false => self.look_up_apps(arguments.app_ids.clone()).await,
+                }
+            };
+            match try_join(apps, time).await {
+                Err(error) if arguments.follow => tracing::warn!("{error:#}; retrying"),
+                result => return result,
+            }
+            sleep(RETRY_INTERVAL).await;
         }
-        None => reader.list_apps().await.context("cannot list the apps")?,
-    };
-    let views = views.into_iter();
-    Ok(views
-        .map(|(app_id, view)| SelectedApp {
-            app_id,
-            state_count: view.next_sequence(),
-            locked_end_sequence: view.highest_locked_sequence.map_or(0, |last| last + 1),
+    }
+
+    /// Finds the apps beside `known_ids` that appear after `start_time`. It may repeat one.
+    pub fn watch_apps(
+        self,
+        mut known_ids: BTreeSet<AppId>,
+        start_time: Timestamp,
+    ) -> impl Stream<Item = Vec<SelectedApp>> {
+        let listings = stream::unfold(
+            (self.clone(), known_ids.len()),
+            |(selector, count)| async move {
+                let factor = u32::try_from(count.div_ceil(APPS_PER_INTERVAL)).unwrap_or(u32::MAX);
+                sleep(APP_LIST_INTERVAL.saturating_mul(factor.max(1))).await;
+                let result = selector.list_apps().await;
+                let count = result.as_ref().map_or(count, |(_, count)| *count);
+                Some((result.map(|(apps, _)| apps), (selector, count)))
+            },
+        );
+        let since = start_time - self.reader.client().network.parameters().vote_window;
+        let lookups = self.reader.follow_all_states(since).then(move |events| {
+            let app_ids = events.iter().filter_map(|event| match event {
+                StateEvent::State(certificate) => Some(certificate.subject.app_id()),
+                _ => None,
+            });
+            let app_ids = Vec::from_iter(app_ids.filter(|app_id| known_ids.insert(*app_id)));
+            let selector = self.clone();
+            async move { selector.look_up_apps(app_ids).await }
+        });
+        stream::select(listings, lookups).map(|result| {
+            (result.inspect_err(|error| tracing::warn!("{error:#}"))).unwrap_or_default()
         })
-        .collect())
+    }
+
+    /// Also returns the number of all apps.
+    async fn list_apps(&self) -> Result<(Vec<SelectedApp>, usize)> {
+        let mut views = (self.reader.list_apps().await).context("cannot list the apps")?;
+        let app_count = views.len();
+        views.retain(|(_, view)| {
+            !(self.skips_idle_apps && self.is_before_since(view))
+                || view.highest_locked_sequence.is_some()
+                || view.equivocation.is_some()
+        });
+        let apps = stream::iter(views).map(|(app_id, view)| self.describe_app(app_id, view));
+        let apps = apps.buffered(MAX_CONCURRENT_LOOKUPS).try_collect();
+        Ok((apps.await?, app_count))
+    }
+
+    async fn look_up_apps(&self, app_ids: Vec<AppId>) -> Result<Vec<SelectedApp>> {
+        let look_up = |app_id| async move {
+            let view = (self.reader.get_app(app_id).await)
+                .with_context(|| format!("cannot read the head of app {app_id}"))?;
+            self.describe_app(app_id, view).await
+        };
+        let apps = stream::iter(app_ids).map(look_up);
+        apps.buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await
+    }
+
+    fn is_before_since(&self, view: &AppView) -> bool {
+        view.head.as_ref().map(|head| head.timestamp) < self.since
+    }
+
+    async fn describe_app(&self, app_id: AppId, view: AppView) -> Result<SelectedApp> {
+        let state_count = view.next_sequence();
+        let first_sequence = match self.since {
+            Some(_) if self.is_before_since(&view) => Some(state_count),
+            Some(since) => {
+                let search = self.reader.find_first_sequence(app_id, since, state_count);
+                let context = || format!("cannot find where --since starts in app {app_id}");
+                Some(search.await.with_context(context)?)
+            }
+            None => None,
+        };
+        Ok(SelectedApp {
+            app_id,
+            state_count,
+            locked_end_sequence: view.highest_locked_sequence.map_or(0, |last| last + 1),
+            first_sequence,
+        })
+    }
 }

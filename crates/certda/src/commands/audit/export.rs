@@ -118,20 +118,19 @@ impl Export {
         self.apps.get(&app_id)
     }
 
-    /// Durably records that the run for `app_id`, or for all apps, has not read their heads, so that
+    /// Durably records that the run for `app_ids`, or for all apps if it is empty, has not read their heads, so that
     /// a kill at any later time leaves them unverified. A refused range records nothing.
     pub async fn begin_run(
         &mut self,
-        app_id: Option<AppId>,
+        app_ids: &[AppId],
         from: Option<Start>,
         to: Option<u64>,
     ) -> Result<()> {
-        self.check_range(app_id, from, to)?;
-        match app_id {
-            Some(app_id) => self.set_unknown_end(app_id, true),
-            None => self.position.has_unlisted_apps = true,
-        }
-        (self.position.selected_app_id, self.has_changed) = (app_id, true);
+        self.check_range(app_ids, from, to)?;
+        (app_ids.iter()).for_each(|app_id| self.set_unknown_end(*app_id, true));
+        self.position.has_unlisted_apps |= app_ids.is_empty();
+        // While the run lasts, `verify-export` excuses an unknown end of this app only.
+        (self.position.selected_app_id, self.has_changed) = (app_ids.first().copied(), true);
         self.commit_changes(false).await?;
         self.wait_for_checkpoint().await?;
         let run_lock = create_run_lock(&self.directory).with_context(|| {
@@ -148,16 +147,16 @@ impl Export {
     /// `--all`, one `from` accepts a gap of one app, and may be past the end of another.
     fn check_range(
         &self,
-        selected_app_id: Option<AppId>,
+        selected_ids: &[AppId],
         from: Option<Start>,
         to: Option<u64>,
     ) -> Result<()> {
         for (&app_id, app) in self.apps.iter().filter(|(_, app)| app.next_sequence > 0) {
             let (first_sequence, next_sequence) = (app.first_sequence, app.next_sequence);
-            let max_from = match selected_app_id {
-                None => u64::MAX,
-                Some(selected_app_id) if selected_app_id == app_id => next_sequence,
-                Some(_) => continue,
+            let max_from = match selected_ids {
+                [] => u64::MAX,
+                _ if selected_ids.contains(&app_id) => next_sequence,
+                _ => continue,
             };
             let option = match (from, to) {
                 (Some(Start::Sequence(from)), _)

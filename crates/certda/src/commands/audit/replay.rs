@@ -1,7 +1,7 @@
 //! `certda audit replay`.
 
 use super::app_queue::AppQueue;
-use super::app_selection::{SelectedApp, select_apps, wait_for_state_count, watch_apps};
+use super::app_selection::{AppSelector, SelectedApp, wait_for_state_count};
 use super::coverage::{AppCoverage, UnverifiedState, check_no_unverified_states};
 use super::expiry::{MissedBlocks, Start, check_no_missed_blocks, count_missed_blocks};
 use super::export::{Export, get_sequence};
@@ -139,24 +139,24 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
     let mut signals = listen_for_signals()?;
     if let Some(export) = &mut replay.export {
         let arguments = &replay.arguments;
-        (export.begin_run(arguments.app_id, arguments.from, arguments.to)).await?;
+        (export.begin_run(&arguments.app_ids, arguments.from, arguments.to)).await?;
     }
+    let selector = AppSelector::new(reader, &replay.arguments);
     let apps = tokio::select! {
-        apps = select_apps(&reader, &replay.arguments) => apps,
+        apps = selector.select_apps(&replay.arguments) => apps,
         _ = signals.next() => Err(ExitReason::Unavailable.to_error("interrupted before a quorum answered")),
     };
     match apps {
         Ok((apps, start_time)) => {
             replay.add_apps(apps, Some(start_time));
             if replay.arguments.all && replay.arguments.follow {
-                replay
-                    .events
-                    .push(watch_apps(reader).map(Event::AppsListed).boxed());
+                let apps = selector.watch_apps(replay.apps.keys().copied().collect(), start_time);
+                replay.events.push(apps.map(Event::AppsListed).boxed());
             }
             replay.handle_events(signals).await?;
         }
         Err(error) => {
-            replay.summary.failed_app_count = usize::from(!replay.arguments.all);
+            replay.summary.failed_app_count = replay.arguments.app_ids.len();
             replay.first_error = Some(error);
         }
     }
@@ -209,7 +209,7 @@ impl Replay {
                     initial_time_ms: start_time.map_or(0, |time| time.0),
                     initial_gap_end_sequence: 0,
                     undated_end_sequence: 0,
-                    first_sequence: self.arguments.get_from_sequence().unwrap_or(0),
+                    first_sequence: self.get_first_sequence(&app),
                     end_sequence: 0,
                 };
                 let request = (self.export.as_ref())
@@ -223,6 +223,11 @@ impl Replay {
         self.record_unknown_ends();
     }
 
+    /// Where the options start, whatever an export has.
+    fn get_first_sequence(&self, app: &SelectedApp) -> u64 {
+        (app.first_sequence.or(self.arguments.get_from_sequence())).unwrap_or(0)
+    }
+
     fn add_app(
         &mut self,
         app: SelectedApp,
@@ -233,12 +238,23 @@ impl Replay {
             app_id,
             state_count,
             locked_end_sequence,
+            first_sequence,
         } = app;
+        if let Some(since_sequence) = first_sequence
+            && let Some(exported) = (self.export.as_ref()).and_then(|export| export.get_app(app_id))
+            && since_sequence < exported.first_sequence
+        {
+            self.first_error.get_or_insert(ExitReason::Usage.to_error(format!(
+                "--since starts at sequence {since_sequence} of app {app_id}, and its export at {}; \
+                 use another --output-dir",
+                exported.first_sequence
+            )));
+        }
         let arguments = &self.arguments;
         let mut options = ReplayOptions {
             from: match arguments.all {
                 true => request.first_sequence,
-                false => arguments.get_from_sequence().unwrap_or(0),
+                false => self.get_first_sequence(&app),
             },
             to: arguments.to,
             // Chains differ in length.
@@ -724,7 +740,7 @@ impl Replay {
             }
             error => ExitReason::Invalid.to_error(format!("app {app_id}: {error}")),
         };
-        if self.arguments.all {
+        if self.arguments.has_several_apps() {
             self.progress_bar.suspend(|| tracing::warn!("{error:#}"));
         }
         if !self.first_error.as_ref().is_some_and(is_network_fault) && is_network_fault(&error) {

@@ -1,0 +1,187 @@
+//! Streams of states: no gap beside any fault, their delay, and their cost.
+
+use crate::scripted_network::*;
+use crate::scripted_validator::{Behavior, FAULTS};
+use certda_client::StateEvent;
+use certda_core::*;
+use certda_net::Environment;
+use futures::stream::BoxStream;
+use futures::{StreamExt, stream};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+type Events = BoxStream<'static, StateEvent>;
+
+fn flatten_batches(batches: BoxStream<'static, Vec<StateEvent>>) -> Events {
+    batches.flat_map(stream::iter).boxed()
+}
+
+/// The sequences of each app that arrive within `duration`, and the last checkpoint.
+async fn collect_sequences(
+    events: &mut Events,
+    duration: Duration,
+) -> (BTreeMap<AppId, Vec<u64>>, Option<Timestamp>) {
+    let (mut sequences, mut checkpoint) = (BTreeMap::<_, Vec<_>>::new(), None);
+    for event in events.take_until(sleep(duration)).collect::<Vec<_>>().await {
+        match event {
+            StateEvent::State(certificate) => {
+                let header = certificate.subject.state_header().unwrap();
+                sequences
+                    .entry(header.app_id)
+                    .or_default()
+                    .push(header.sequence);
+            }
+            StateEvent::Checkpoint(time) => checkpoint = Some(time),
+            event => panic!("unexpected {event:?}"),
+        }
+    }
+    (sequences, checkpoint)
+}
+
+fn append_states(network: &ScriptedNetwork, app_id: AppId, count: usize) {
+    (0..count).for_each(|_| drop(network.append_state(app_id, BlobId::ZERO)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn both_streams_have_every_state_once_beside_any_fault() {
+    for fault in FAULTS {
+        let network = ScriptedNetwork::new(10);
+        network.set_behavior(0..3, fault);
+        let (reader, since) = (network.create_reader(), network.now());
+        let app_ids = [(); 2].map(|()| network.add_app().app_id());
+        append_states(&network, app_ids[0], 3);
+        let mut streams = [
+            reader.follow_states(app_ids.map(|app_id| (app_id, 0))),
+            network.create_reader().follow_all_states(since),
+        ]
+        .map(flatten_batches);
+        let mut expected = BTreeMap::from([(app_ids[0], vec![0, 1, 2])]);
+        for first_sequence in (0..15).step_by(5) {
+            append_states(&network, app_ids[1], 5);
+            expected.insert(
+                app_ids[1],
+                Vec::from_iter(first_sequence..first_sequence + 5),
+            );
+            for events in &mut streams {
+                let (sequences, _) = collect_sequences(events, Duration::from_secs(2)).await;
+                assert_eq!(sequences, expected, "{fault:?}");
+            }
+            expected.clear();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_state_arrives_after_one_network_delay_and_briefly_later_if_the_leader_falls_silent() {
+    let network = ScriptedNetwork::new(31);
+    let app_id = network.add_app().app_id();
+    let mut events = flatten_batches(network.create_reader().follow_states([(app_id, 0)]));
+    collect_sequences(&mut events, TIMEOUT).await;
+    let mut measure_delay = async || {
+        sleep(Duration::from_millis(50)).await;
+        let (expected, started_at) = (network.append_state(app_id, BlobId::ZERO), Instant::now());
+        assert_eq!(events.next().await, Some(StateEvent::State(expected)));
+        started_at.elapsed()
+    };
+    for _ in 0..40 {
+        assert!(measure_delay().await <= ROUND_TRIP);
+    }
+    for silent_range in [0..10, 10..20, 20..30] {
+        network.set_behavior(0..31, Behavior::Honest);
+        network.set_behavior(silent_range, Behavior::Silent);
+        for _ in 0..20 {
+            assert!(measure_delay().await < Duration::from_secs(1));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn followers_share_one_subscription_whose_idle_cost_does_not_depend_on_them() {
+    let network = ScriptedNetwork::new(4);
+    let reader = network.create_reader();
+    let app_ids = Vec::from_iter((0..40).map(|_| network.add_app().app_id()));
+    let followers = (app_ids.iter().cycle().take(1000))
+        .map(|app_id| flatten_batches(reader.follow_states([(*app_id, 0)])));
+    let mut events = stream::select_all(followers).boxed();
+    collect_sequences(&mut events, TIMEOUT).await;
+    network.take_request_counts();
+    collect_sequences(&mut events, Duration::from_secs(100)).await;
+    assert!(
+        network
+            .take_request_counts()
+            .iter()
+            .all(|count| *count <= 10)
+    );
+
+    append_states(&network, app_ids[39], 20);
+    let (sequences, _) = collect_sequences(&mut events, Duration::from_millis(100)).await;
+    assert_eq!(sequences[&app_ids[39]].len(), 20 * 25);
+    assert!(network.take_request_counts().iter().sum::<usize>() <= 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_stops_within_a_read_delays_no_other() {
+    let network = ScriptedNetwork::new(4);
+    let (reader, app_id) = (network.create_reader(), network.add_app().app_id());
+    append_states(&network, app_id, 5);
+    let mut stalled_streams = Vec::new();
+    for step_count in 0..8 {
+        let mut events = reader.follow_states([(app_id, 0)]);
+        let _ = timeout(ROUND_TRIP * step_count / 4, events.next()).await;
+        stalled_streams.push(events);
+        append_states(&network, app_id, 2);
+    }
+    let mut events = flatten_batches(reader.follow_states([(app_id, 0)]));
+    let (sequences, _) = collect_sequences(&mut events, Duration::from_secs(1)).await;
+    assert_eq!(sequences[&app_id], Vec::from_iter(0..21));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_checkpoint_stays_before_a_withheld_certificate_although_a_liar_advances_it() {
+    let network = ScriptedNetwork::new(4);
+    network.set_behavior(0..1, Behavior::Forge);
+    let [hiding_id, app_id, idle_id] = [(); 3].map(|()| network.add_app().app_id());
+    append_states(&network, idle_id, 2);
+    sleep(Duration::from_secs(1)).await;
+    let mut events = flatten_batches(network.create_reader().follow_all_states(network.now()));
+    append_states(&network, app_id, 3);
+    let (sequences, _) = collect_sequences(&mut events, Duration::from_secs(100)).await;
+    assert_eq!(sequences, BTreeMap::from([(app_id, vec![0, 1, 2])]));
+
+    let header = network.create_header(hiding_id, BlobId::ZERO);
+    let hidden = network.certify_subject(Subject::State(header));
+    network.update_validators(1..3, |validator| validator.has_unresolved_vote = true);
+    let (_, checkpoint) = collect_sequences(&mut events, Duration::from_secs(300)).await;
+    let checkpoint = checkpoint.unwrap_or(hidden.timestamp - Duration::from_secs(60));
+    assert!(checkpoint <= hidden.timestamp);
+    drop(events);
+
+    network.update_all(|validator| {
+        validator.store_certificate(&hidden);
+        validator.has_unresolved_vote = false;
+    });
+    append_states(&network, app_id, 2);
+    let mut events = flatten_batches(network.create_reader().follow_all_states(checkpoint));
+    let (sequences, next_checkpoint) = collect_sequences(&mut events, TIMEOUT * 3).await;
+    assert_eq!(
+        sequences,
+        BTreeMap::from([(hiding_id, vec![0]), (app_id, vec![3, 4])])
+    );
+    assert!(next_checkpoint > Some(hidden.timestamp));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_search_by_time_finds_each_sequence() {
+    let network = ScriptedNetwork::new(4);
+    let (reader, app_id) = (network.create_reader(), network.add_app().app_id());
+    let mut times = Vec::new();
+    for _ in 0..20 {
+        times.push(network.append_state(app_id, BlobId::ZERO).timestamp);
+        sleep(Duration::from_secs(1)).await;
+    }
+    for (expected, since) in (0..).zip(times.into_iter().chain([network.now()])) {
+        let sequence = reader.find_first_sequence(app_id, since, 20).await;
+        assert_eq!(sequence.unwrap(), expected);
+    }
+}

@@ -1,0 +1,299 @@
+//! Streaming new states as server-sent events.
+
+use super::schemas::describe_state_certificate;
+use super::{ApiQuery, SharedContext};
+use crate::context::GatewayContext;
+use crate::error::{ApiError, ErrorBody, Reason};
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Query, State};
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use axum_extra::extract::WithRejection;
+use certda_client::{Reader, StateEvent};
+use certda_core::{AppId, Timestamp};
+use futures::future::try_join_all;
+use futures::stream::{self, BoxStream, StreamExt};
+use serde_json::json;
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::str::FromStr;
+use std::time::Duration;
+use tokio::time::timeout;
+
+pub const EVENT_STREAM_TYPE: &str = "text/event-stream";
+/// Their URL, and an event id with a sequence for each, fit the 8 KiB lines of a default nginx.
+const MAX_APP_COUNT: usize = 100;
+/// A third of the time after which a default nginx closes a silent response.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
+const RECONNECTION_DELAY_MS: u32 = 1000;
+
+/// What an event id states: where a new stream continues.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Cursor<Sequence = u64> {
+    /// Each app's next sequence, in the order of the query.
+    Apps(Vec<(AppId, Sequence)>),
+    AllApps {
+        since_ms: Sequence,
+    },
+}
+
+/// `None` stands for the present.
+type RequestedCursor = Cursor<Option<u64>>;
+
+fn parse_value<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, ApiError> {
+    (text.parse()).map_err(|error| Reason::InvalidRequest.with_message(format!("{name}: {error}")))
+}
+
+pub fn parse_event_cursor(
+    parameters: &[(String, String)],
+    last_event_id: Option<&str>,
+) -> Result<RequestedCursor, ApiError> {
+    let refuse = |message: String| Err(Reason::InvalidRequest.with_message(message));
+    let (mut apps, mut since_ms) = (Vec::<(AppId, _)>::new(), None);
+    for (name, value) in parameters {
+        match name.as_str() {
+            "since" => since_ms = Some(parse_value("since, in Unix milliseconds", value)?),
+            "app_id" if apps.len() == MAX_APP_COUNT => {
+                return refuse(format!(
+                    "the query has more than {MAX_APP_COUNT} app_id parameters; omit them to follow all apps"
+                ));
+            }
+            "app_id" => {
+                let (app_id, sequence) = value.split_once(':').unzip();
+                let app_id = parse_value("app_id", app_id.unwrap_or(value))?;
+                if apps.iter().any(|(other, _)| *other == app_id) {
+                    return refuse(format!("app_id {app_id} is repeated"));
+                }
+                let sequence = sequence.map(|text| parse_value("the sequence of app_id", text));
+                apps.push((app_id, sequence.transpose()?));
+            }
+            // A misspelled app_id would otherwise select all apps.
+            _ => {
+                return refuse(format!(
+                    "/v1/events has no query parameter `{name}`; it takes app_id=ID, app_id=ID:SEQUENCE and since"
+                ));
+            }
+        }
+    }
+    if since_ms.is_some() && !apps.is_empty() {
+        return refuse("since applies only without app_id; use app_id=ID:SEQUENCE".to_owned());
+    }
+    if let Some(id) = last_event_id.filter(|id| !id.is_empty()) {
+        match id.strip_prefix('t') {
+            Some(time) if apps.is_empty() => since_ms = Some(parse_value("Last-Event-ID", time)?),
+            None if id.split('.').count() == apps.len() => {
+                for ((_, sequence), text) in apps.iter_mut().zip(id.split('.')) {
+                    *sequence = Some(parse_value("Last-Event-ID", text)?);
+                }
+            }
+            _ => return refuse("Last-Event-ID belongs to a stream of other apps".to_owned()),
+        }
+    }
+    Ok(match apps.is_empty() {
+        true => Cursor::AllApps { since_ms },
+        false => Cursor::Apps(apps),
+    })
+}
+
+impl Cursor {
+    fn write_id(&self, output: &mut Vec<u8>) -> io::Result<()> {
+        match self {
+            Self::AllApps { since_ms } => write!(output, "id: t{since_ms}")?,
+            Self::Apps(apps) => {
+                for (index, (_, sequence)) in apps.iter().enumerate() {
+                    write!(
+                        output,
+                        "{}{sequence}",
+                        if index == 0 { "id: " } else { "." }
+                    )?;
+                }
+            }
+        }
+        output.write_all(b"\n\n")
+    }
+
+    fn advance_app(&mut self, app_id: AppId, last_sequence: u64) {
+        if let Self::Apps(apps) = self
+            && let Some((_, sequence)) = apps.iter_mut().find(|(other, _)| *other == app_id)
+        {
+            *sequence = last_sequence.saturating_add(1);
+        }
+    }
+
+    /// Appends one message, which ends with the id that follows `event`.
+    fn write_event(
+        &mut self,
+        context: &GatewayContext,
+        event: &StateEvent,
+        output: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        match *event {
+            StateEvent::State(ref certificate) => {
+                let Json(state) = describe_state_certificate(context, certificate)
+                    .map_err(|error| io::Error::other(error.message))?;
+                output.write_all(b"data: ")?;
+                serde_json::to_writer(&mut *output, &state)?;
+                output.write_all(b"\n")?;
+                self.advance_app(certificate.subject.app_id(), state.sequence);
+            }
+            StateEvent::Expired {
+                app_id,
+                first_sequence,
+                last_sequence,
+            } => {
+                let range = json!({
+                    "app_id": app_id,
+                    "first_sequence": first_sequence,
+                    "last_sequence": last_sequence,
+                });
+                writeln!(output, "event: expired\ndata: {range}")?;
+                self.advance_app(app_id, last_sequence);
+            }
+            StateEvent::Checkpoint(Timestamp(since_ms)) => *self = Self::AllApps { since_ms },
+        }
+        self.write_id(output)
+    }
+}
+
+async fn start_events(
+    context: &GatewayContext,
+    cursor: RequestedCursor,
+) -> Result<(Cursor, BoxStream<'static, Vec<StateEvent>>), ApiError> {
+    let reader = &context.reader;
+    match cursor {
+        Cursor::AllApps { since_ms } => {
+            let read_time = async |reader: Reader| reader.get_validator_time().await;
+            // An app dates its next state by its own clock.
+            let allowance = context.client.network.parameters().clock_allowance;
+            let since = match since_ms {
+                Some(since_ms) => Timestamp(since_ms),
+                None => context.run_lookup(read_time).await? - allowance,
+            };
+            let cursor = Cursor::AllApps { since_ms: since.0 };
+            Ok((cursor, reader.follow_all_states(since)))
+        }
+        Cursor::Apps(apps) => {
+            let watches = Vec::from_iter(apps.iter().map(|(app_id, _)| reader.watch_app(*app_id)));
+            let starts = apps.iter().zip(&watches);
+            let starts = starts.map(|(&(app_id, sequence), watch)| async move {
+                match sequence {
+                    Some(sequence) => Ok((app_id, sequence)),
+                    None => (watch.get_end_sequence().await).map(|end| (app_id, end)),
+                }
+            });
+            let starts = try_join_all(starts).await?;
+            let events = reader.follow_states(starts.iter().copied());
+            Ok((Cursor::Apps(starts), events))
+        }
+    }
+}
+
+/// Streams new states as server-sent events
+///
+/// Each message with data and without an event type has a `StateCertificate`. An app's states are
+/// consecutive, except that an event `expired`, with `app_id`, `first_sequence` and `last_sequence`,
+/// replaces those past their retention.
+#[utoipa::path(
+    get, path = "/v1/events", tag = "reads",
+    params(
+        ("app_id" = Option<Vec<String>>, Query, max_items = 100,
+            description = "`ID` follows an app from its next state, and `ID:SEQUENCE` from that sequence. Without any, the stream has all apps."),
+        ("since" = Option<u64>, Query,
+            description = "Only without `app_id`: starts with the states dated at or after this Unix time in milliseconds. By default 5 s ago."),
+        ("Last-Event-ID" = Option<String>, Header,
+            description = "Continues a stream of the same URL without a gap, on any gateway. A stream of all apps repeats about a minute of states.")
+    ),
+    responses(
+        (status = 200, body = String, content_type = "text/event-stream", description = "The stream."),
+        (status = 503, body = ErrorBody, description = "`unavailable`: no quorum reported where to start. Retry later."),
+        (status = "default", body = ErrorBody, description = "Refused: see `reason`.")
+    )
+)]
+pub async fn stream_events(
+    State(context): SharedContext,
+    WithRejection(Query(parameters), _): ApiQuery<Vec<(String, String)>>,
+    headers: HeaderMap,
+) -> Result<Response, ApiError> {
+    let last_event_id =
+        (headers.get("last-event-id")).map(|id| String::from_utf8_lossy(id.as_bytes()));
+    let cursor = parse_event_cursor(&parameters, last_event_id.as_deref())?;
+    let permit = context.reserve_follower()?;
+    let (mut cursor, events) = start_events(&context, cursor).await?;
+    let mut opening = format!("retry: {RECONNECTION_DELAY_MS}\n").into_bytes();
+    let opening = cursor.write_id(&mut opening).map(|()| opening);
+
+    let batches = stream::unfold(events, |mut events| async {
+        let batch = timeout(KEEPALIVE_INTERVAL, events.next()).await;
+        Some((batch.unwrap_or(Some(Vec::new()))?, events))
+    });
+    // A child has its own lock, which each poll takes.
+    let shutdown = context.shutdown.child_token().cancelled_owned();
+    let messages = batches.map(move |batch| {
+        let _held_permit = &permit;
+        let mut output = Vec::with_capacity(1024 * batch.len());
+        for event in &batch {
+            cursor.write_event(&context, event, &mut output)?;
+        }
+        Ok(if batch.is_empty() {
+            b":\n\n".to_vec()
+        } else {
+            output
+        })
+    });
+    let body = stream::iter([opening]).chain(messages.take_until(shutdown));
+    let headers = [
+        (header::CONTENT_TYPE.as_str(), EVENT_STREAM_TYPE),
+        ("x-accel-buffering", "no"),
+    ];
+    Ok((headers, Body::from_stream(body)).into_response())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_query(query: &str, last_event_id: Option<&str>) -> Option<RequestedCursor> {
+        let query = (query.replace('A', &"0a".repeat(32))).replace('B', &"0b".repeat(32));
+        let Query(parameters) =
+            Query::<Vec<_>>::try_from_uri(&format!("/?{query}").parse().unwrap()).unwrap();
+        parse_event_cursor(&parameters, last_event_id).ok()
+    }
+
+    #[test]
+    fn an_event_id_replaces_the_start_of_the_same_query_only() {
+        let create_apps = |first, second| {
+            Some(Cursor::Apps(vec![
+                (AppId([10; 32]), first),
+                (AppId([11; 32]), second),
+            ]))
+        };
+        let create_all = |since_ms| Some(Cursor::AllApps { since_ms });
+        for (query, last_event_id, expected) in [
+            ("app_id=A&app_id=0xB:7", None, create_apps(None, Some(7))),
+            ("app_id=A&app_id=B:7", Some(""), create_apps(None, Some(7))),
+            (
+                "app_id=A&app_id=B:7",
+                Some("3.9"),
+                create_apps(Some(3), Some(9)),
+            ),
+            ("", None, create_all(None)),
+            ("since=5", None, create_all(Some(5))),
+            ("since=5", Some("t8"), create_all(Some(8))),
+            ("app_id=A", Some("3.9"), None),
+            ("app_id=A", Some("t8"), None),
+            ("app_id=A", Some("-1"), None),
+            ("", Some("3"), None),
+            ("app_id=A&app_id=A", None, None),
+            ("app_id=A&since=5", None, None),
+            ("app_id=A:", None, None),
+            ("appid=A", None, None),
+        ] {
+            assert_eq!(
+                parse_query(query, last_event_id),
+                expected,
+                "{query} {last_event_id:?}"
+            );
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! `WatchHeads`: when it is answered, and its limits.
+
+use crate::fixture::*;
+use certda_core::*;
+use certda_net::{Environment, Session};
+use futures::future::join_all;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+fn create_request(app_ids: &[AppId], cursor: Option<FeedCursor>) -> Request {
+    Request::WatchHeads(HeadQuery {
+        app_ids: List(app_ids.to_vec()),
+        cursor,
+        since: Timestamp(0),
+    })
+}
+
+async fn watch_heads(
+    session: &Arc<dyn Session>,
+    app_ids: &[AppId],
+    cursor: Option<FeedCursor>,
+) -> (HeadChanges, Duration) {
+    let started_at = Instant::now();
+    match call(session, create_request(app_ids, cursor)).await {
+        Response::HeadChanges(changes) => (*changes, started_at.elapsed()),
+        response => panic!("unexpected {response:?}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_subscriber_gets_its_apps_state_without_the_batch_delay() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let apps = [fixture.connect_app(8).await, fixture.connect_app(9).await];
+    let session = fixture.open_anonymous_session();
+    let cursor = Some(watch_heads(&session, &[], None).await.0.cursor);
+    let certificates = (apps.each_ref())
+        .map(|app| fixture.certify(Subject::State(app.create_first_header()), [1, 2, 3]));
+    let submit_states = async {
+        for (app, certificate) in apps.iter().zip(&certificates) {
+            sleep(Duration::from_secs(2)).await;
+            let request = Request::from_certificate(certificate.clone());
+            app.session.clone().handle_request(request, true).await;
+        }
+    };
+    let app_ids = [apps[1].key.app_id()];
+    let (all, selected, ()) = tokio::join!(
+        watch_heads(&session, &[], cursor),
+        watch_heads(&session, &app_ids, cursor),
+        submit_states
+    );
+    assert_eq!(
+        (&all.0.heads.0[..], all.1.as_millis()),
+        (&certificates[..1], 2000)
+    );
+    assert_eq!(
+        (&selected.0.heads.0[..], selected.1.as_millis()),
+        (&certificates[1..], 4000)
+    );
+
+    let (idle, duration) = watch_heads(&session, &app_ids, Some(selected.0.cursor)).await;
+    assert_eq!((idle.heads.0.len(), duration.as_secs()), (0, 10));
+    let age = fixture.host.now().duration_since(idle.resolved_until);
+    assert!((30..35).contains(&age.as_secs()), "{age:?}");
+    assert_eq!(
+        watch_heads(&session, &[], None).await.0.heads.0,
+        certificates
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn waits_are_limited_for_each_connection_and_in_total_and_end_at_a_shutdown() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let session = fixture.open_anonymous_session();
+    let cursor = Some(watch_heads(&session, &[], None).await.0.cursor);
+    let count_waits = async |sessions: &[Arc<dyn Session>]| {
+        let answers = join_all(
+            sessions
+                .iter()
+                .map(|session| watch_heads(session, &[], cursor)),
+        );
+        (answers
+            .await
+            .iter()
+            .filter(|(_, duration)| duration.as_secs() >= 10))
+        .count()
+    };
+    assert_eq!(count_waits(&vec![session.clone(); 7]).await, 4);
+    let sessions = Vec::from_iter((0..2100).map(|_| fixture.open_anonymous_session()));
+    assert_eq!(count_waits(&sessions).await, 2048);
+    let response = call(&session, create_request(&[AppId::ZERO; 33], cursor)).await;
+    assert!(matches!(
+        response,
+        Response::Refused(Refusal::MalformedRequest { .. })
+    ));
+
+    let shut_down = async {
+        sleep(Duration::from_secs(1)).await;
+        fixture.validator.end_subscriptions();
+    };
+    assert_eq!(tokio::join!(count_waits(&sessions[..3]), shut_down).0, 0);
+}

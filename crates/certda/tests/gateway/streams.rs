@@ -1,0 +1,187 @@
+//! Events, ranges of blocks, and the cache of hot blocks.
+
+use crate::support::*;
+use certda_core::{Artifact, NetworkId};
+use rustix::process::Signal;
+use serde_json::Value;
+use std::time::Duration;
+
+struct EventStream {
+    response: reqwest::Response,
+    text: String,
+    last_id: String,
+}
+
+impl EventStream {
+    async fn open(gateway: &TestGateway, query: &str, last_id: &str) -> Self {
+        let request = gateway.get(&format!("/v1/events?{query}"));
+        let response = request
+            .header("Last-Event-ID", last_id)
+            .send()
+            .await
+            .unwrap();
+        assert_eq!(response.headers()["content-type"], "text/event-stream");
+        Self {
+            response,
+            text: String::new(),
+            last_id: last_id.to_owned(),
+        }
+    }
+
+    /// The data of the next message that has some, or `None` at the end of the stream.
+    async fn read_data(&mut self) -> Option<Value> {
+        loop {
+            while let Some(end) = self.text.find("\n\n") {
+                let message = String::from_iter(self.text.drain(..end + 2));
+                let find_field = |name| message.lines().find_map(|line| line.strip_prefix(name));
+                self.last_id = find_field("id: ").unwrap_or(&self.last_id).to_owned();
+                if let Some(data) = find_field("data: ") {
+                    return Some(data.parse().unwrap());
+                }
+            }
+            let chunk = self.response.chunk().await.unwrap()?;
+            self.text += str::from_utf8(&chunk).unwrap();
+        }
+    }
+
+    async fn read_sequences(&mut self, count: usize) -> Vec<u64> {
+        let mut sequences = Vec::new();
+        for _ in 0..count {
+            sequences.push(
+                self.read_data().await.unwrap()["sequence"]
+                    .as_u64()
+                    .unwrap(),
+            );
+        }
+        sequences
+    }
+}
+
+/// The kind, the sequence and the payload of each frame.
+async fn read_frames(gateway: &TestGateway, query: &str) -> Vec<(u8, u64, Vec<u8>)> {
+    let health = expect_json(gateway.get("/health")).await;
+    let network_id: NetworkId = get_text(&health, "network_id").parse().unwrap();
+    let body = expect_bytes(gateway.get(&format!("/v1/apps/{{app}}/blocks?{query}"))).await;
+    let (mut input, mut frames) = (&body[..], Vec::new());
+    while !input.is_empty() {
+        let (kind, sequence, certificate_length, payload_length): (u8, u64, u32, u32) =
+            certda_core::decode(input.split_off(..17).unwrap()).unwrap();
+        let certificate = input.split_off(..certificate_length as usize).unwrap();
+        assert_eq!(
+            Artifact::from_bytes(certificate, network_id).is_ok(),
+            kind < 3
+        );
+        frames.push((
+            kind,
+            sequence,
+            input.split_off(..payload_length as usize).unwrap().to_vec(),
+        ));
+    }
+    frames
+}
+
+#[tokio::test]
+async fn events_continue_without_a_gap_on_another_gateway_and_across_validator_restarts() {
+    let network = TestNetwork::start();
+    let writer = network.start_gateway("--app-dir apps/app-0").await;
+    let first = network.start_gateway("--max-connections 4").await;
+    let post_blocks = async |sequences: std::ops::Range<u64>| {
+        for sequence in sequences {
+            expect_json(writer.put_block(sequence, "block")).await;
+        }
+    };
+    let chosen_query = format!("app_id={STATE_ROOT}&app_id={}", writer.app_ids[0]);
+    let queries = [&chosen_query[..], ""];
+    let mut streams = Vec::new();
+    for query in queries {
+        streams.push(EventStream::open(&first, query, "").await);
+    }
+    let _third = EventStream::open(&first, "", "").await;
+    expect_error(first.get("/v1/events"), 429, "overloaded").await;
+    expect_error(first.get("/v1/events?app=1"), 400, "invalid_request").await;
+
+    let posted = expect_json(writer.put_block(0, "block")).await;
+    for stream in &mut streams {
+        assert_eq!(
+            stream.read_data().await.unwrap()["header_hash"],
+            posted["header_hash"]
+        );
+    }
+    network.run_localnet("kill");
+    network.run_localnet("start");
+    network.run_localnet("pause 3");
+    post_blocks(1..3).await;
+    for stream in &mut streams {
+        assert_eq!(stream.read_sequences(2).await, [1, 2]);
+    }
+    first.send_signal(Signal::TERM);
+    for stream in &mut streams {
+        assert_eq!(stream.read_data().await, None);
+    }
+    assert_eq!(streams[0].last_id, "0.3");
+
+    post_blocks(3..6).await;
+    let second = network.start_gateway("").await;
+    let mut chosen = EventStream::open(&second, queries[0], &streams[0].last_id).await;
+    let mut all = EventStream::open(&second, queries[1], &streams[1].last_id).await;
+    post_blocks(6..7).await;
+    assert_eq!(chosen.read_sequences(4).await, [3, 4, 5, 6]);
+    let first_sequence = all.read_sequences(1).await[0];
+    assert!(first_sequence <= 3);
+    let expected = Vec::from_iter(first_sequence + 1..7);
+    assert_eq!(all.read_sequences(expected.len()).await, expected);
+}
+
+#[tokio::test]
+async fn a_range_has_blocks_of_any_size_and_a_hot_block_is_retrieved_once() {
+    let network = TestNetwork::start_with("--max-blob-size 4MiB --quota 1GiB/s");
+    let options = "--app-dir apps/app-0 --max-buffered 8MiB --timeout 5s";
+    let gateway = network.start_gateway(options).await;
+    assert_eq!(read_frames(&gateway, "").await, [(3, 0, Vec::new())]);
+    let mut frames = Vec::new();
+    for (sequence, size) in (0..).zip([1000, 0, 300_000, 3 << 20, 10, 4 << 20, 1]) {
+        expect_json(gateway.put_block(sequence, generate_bytes(size))).await;
+        frames.push((0, sequence, generate_bytes(size)));
+    }
+
+    let reads = (0..20).map(|_| expect_bytes(gateway.get("/v1/apps/{app}/blocks/2")));
+    assert!((futures::future::join_all(reads).await.iter()).all(|bytes| *bytes == frames[2].2));
+    gateway
+        .wait_for_metric("retrieved_bytes_total", 300_000)
+        .await;
+
+    for (query, range) in [
+        ("", 0..7),
+        ("from=2&to=3", 2..4),
+        ("from=6&to=99", 6..7),
+        ("from=7", 7..7),
+    ] {
+        let expected = [&frames[range.clone()], &[(3, range.end as u64, Vec::new())]].concat();
+        assert!(read_frames(&gateway, query).await == expected, "{query}");
+    }
+    for query in ["from=2&to=1", "from=-1", "wait=1s"] {
+        let request = gateway.get(&format!("/v1/apps/{{app}}/blocks?{query}"));
+        expect_error(request, 400, "invalid_request").await;
+    }
+    gateway.wait_for_metric("buffered_read_bytes", 0).await;
+    network.run_localnet("kill");
+    expect_error(gateway.get("/v1/apps/{app}/blocks"), 503, "unavailable").await;
+}
+
+#[tokio::test]
+async fn an_unread_range_returns_its_memory_to_a_waiting_read() {
+    const SIZE: usize = 4 << 20;
+    let network = TestNetwork::start_with("--max-blob-size 4MiB --quota 1GiB/s");
+    // One large blob fits. A stalled connection keeps a small chunk beside it, as for any download.
+    let options = "--app-dir apps/app-0 --max-buffered 5MiB --client-timeout 10m";
+    let gateway = network.start_gateway(options).await;
+    for sequence in 0..8 {
+        expect_json(gateway.put_block(sequence, generate_bytes(SIZE))).await;
+    }
+    let _unread = gateway
+        .begin_request("GET", "/v1/apps/{app}/blocks", "Accept: */*")
+        .await;
+    gateway.wait_for_metric("buffered_read_bytes", SIZE).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    wait_for_status(|| gateway.get("/v1/apps/{app}/blocks/0"), 200).await;
+}

@@ -1,0 +1,57 @@
+# Streams: following apps without polling
+
+## Problem
+
+A waiting reader asked one validator every 100 ms, after a first lookup that asked all of them. 10,000 of them on one gateway saw a median lag of 9 s,
+and delayed a write by 19.5 s. `audit replay --follow` cost 15 requests a second for each app at 100 validators, idle or not. Over HTTP, a replay took a
+request and a pairing for each block, and was 36 times slower than the command line on 1 KiB blocks.
+
+## What a validator sends
+
+| Option | Why not |
+|---|---|
+| Frames that the server pushes | A second kind of frame, flow control and resumption in the transport and in the simulation. A request that is answered when there is news has the same delay |
+| Every new certificate, from a queue | The queue overflows for a slow subscriber, and is lost at a restart. Both need a second way to catch up |
+| Certificates as they are submitted, before their verification | It would save up to 40 ms. But an app could then make correct validators look like liars, and S6 forbids it |
+| **The heads that changed after a cursor** | |
+
+The change log has one entry for each app, so it cannot overflow, and a cursor of any age is valid. A fast app's heads coalesce, and the subscriber reads
+the states between them with `GetStates`. That is also how it repairs a liar's omission, so there is one path for both.
+
+The log exists only after the first `WatchHeads`. Until then a certificate costs one atomic load and two lookups in an empty map, under a lock that it took before.
+Validators verify submissions in batches of up to 750 ms. A waiting subscriber starts the batch early, as a reader does, and so at most every 40 ms.
+
+## Whom a subscriber asks
+
+| Option | Why not |
+|---|---|
+| f + 1 validators at once | 34 copies of every certificate, and 34 validators with small batches. The correct one among them may still lack a certificate |
+| Two or three, replaced on a timer | Silence cannot be told from an idle network, so the timer runs for ever, and is the delay after a failure |
+| **All, but a validator without news pauses** | |
+
+A validator whose answer had a new head is asked again at once. After two answers without one, it pauses for up to n × 200 ms, counted from its last request.
+So an idle network has a request waiting at every validator, and under load the fastest one leads while about ten others a second check it.
+A leader that falls silent, omits an app or delays is overtaken by the next of those. No rule detects or ranks it.
+The second request of a turn matters: the first returns only what that validator had verified, which may be 750 ms old.
+
+A query names up to 32 apps. Beyond that the subscriber takes and verifies all apps' heads, because an unverified head cannot show who leads.
+A check then repeats each active app's head, so the traffic is up to about ten times the heads of all active apps each second. Sending only sequences would cut it to a fifth.
+
+## Resuming a stream of all apps
+
+An event id with a sequence for each app is exact, and is used for chosen apps. For 30,000 apps it would be larger than a hundred events.
+A position in one validator's log would not survive that validator, nor show what it omitted. A time less a fixed margin leaves a gap if an app withholds its certificate during an outage.
+
+So each answer has `resolved_until`: the age of the validator's oldest unresolved vote, plus the vote window. Any q validators include a correct voter of each certificate,
+so the q-th highest value is a time before which every certified state has been reported. That time is the event id. A state with an earlier timestamp has been
+delivered with all its ancestors, so the search for the first state to send is correct although timestamps need not ascend.
+The cost is a repetition of about a minute. A vote that stays unresolved at more than f validators holds the id back, which repeats more and omits nothing.
+An undecided vote (S11) counts as resolved. Its state can be missed by a resumed stream until the app's next one, and the sequence then shows the gap.
+
+## In the gateway
+
+Followers pull from each app's recent states, so none has a queue, and the transfer deadline disconnects a slow one. A follower may stop being polled
+at any point, so a read that others wait for runs as its own task.
+
+A range of blocks is the auditor's replay with a smaller buffer. It reserves that buffer in the read budget, and starts again with a larger reservation when it meets a blob above 1 MiB.
+Ranges do not use the cache of hot blobs: a replay would evict it.
