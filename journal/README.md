@@ -33,6 +33,7 @@ at its own time. [docs/](../docs) describes the present.
 | [removed-tests/review.md](removed-tests/review.md) | An independent review of the tests that changed with the writer |
 | [large-proofs.md](large-proofs.md) | Certifying a large proof of an invalid encoding |
 | [forced-recovery.md](forced-recovery.md) | Recovery after more than f lost disks |
+| [following-epochs.md](following-epochs.md) | How a client learns of an amendment, and where it stores it |
 | [epochs.md](epochs.md) | Changing the committee, and ending a key: the rules and their models |
 
 ## Writes

@@ -36,4 +36,16 @@ All gateways and validators see the same, and the second request must succeed. S
 was built on. It was preferred to the header hash, which a pipelining app does not know yet. It needs a sequence, since a retry without one would be refused for following its own first attempt.
 A mismatch is final only once that predecessor is certified.
 
-**Tests.** `synchronize_drops_*` on real gateways, and `writes/preconditions.rs` with clocks that differ.
+**What else was considered,** in a second attempt to remove the cause. None is built.
+
+| Idea | Why it fails |
+|---|---|
+| `synchronize` waits until earlier requests have expired | A request has no timestamp, and a kernel or a proxy can hold it for any time |
+| Date a request by its connection, since a stopped process completes no handshake | A proxy opens and reuses connections on its own. A correct app would also get 503 on each pooled connection after its own `synchronize` |
+| Make the sender prove that it is alive, by a redirect or a 503 at the first request after a `synchronize` | The next delayed request passes, and a proxy may answer the challenge. It also fails the correct first post |
+| `synchronize` returns a token that requests must carry, or `previous_state_root` becomes mandatory | It refuses every program written for a release. An optional token leaves the same requests unprotected |
+| Refuse a state unless the gateway's round is still the highest, which needs no clock | That ends only the case of two clocks, and costs each failover a 503. An app gains no promise, because it cannot observe whether its request has reached a gateway or is in transit |
+
+So the contract is that `next_sequence` is the length of the chain at one moment, and reserves nothing. With `previous_state_root` the chain stays valid, and the app's first certified block ends all delayed requests.
+
+**Tests.** The two `known_issue_` tests in the README, `synchronize_drops_*` on real gateways, and `writes/preconditions.rs` with clocks that differ.

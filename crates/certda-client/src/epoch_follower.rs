@@ -4,7 +4,7 @@
 //! verify themselves: a faulty validator can delay a fetch, and cannot change its result.
 
 use crate::{Client, NetworkCache};
-use certda_core::{Epoch, Network, Refusal, ValidatorIndex};
+use certda_core::{Epoch, Network, Refusal, Request, ValidatorIndex};
 use certda_net::{CallError, JobClass, fetch_amendments};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 /// The number of concurrent fetches doubles at this interval, until one succeeds.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(100);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The least time between the end of a fetch that found no amendment, and the next from that validator.
+/// Between two fetches from one validator that find no amendment, and two equal submissions to it.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a validator counts as unreachable after a failed call, at most.
 const UNREACHABLE_PERIOD: Duration = Duration::from_secs(20);
@@ -42,6 +42,8 @@ struct FollowerState {
 struct Schedule {
     /// When each validator may be asked again. `None` during its fetch.
     retry_times: BTreeMap<ValidatorIndex, Option<Instant>>,
+    /// The latest amendment that each lagging validator was sent, and when.
+    submissions: BTreeMap<ValidatorIndex, (Epoch, Instant)>,
     unreachable_validators: BTreeSet<ValidatorIndex>,
     unreachable_until: Option<Instant>,
 }
@@ -95,17 +97,18 @@ impl Schedule {
 }
 
 impl Client {
-    /// Fetches amendments in the background if `error` may mean that this client's epoch has ended.
-    /// [`Self::call`] does this itself.
+    /// Fetches amendments in the background if `error` may mean that this client's epoch has ended, and
+    /// sends the next one to a validator that lags. [`Self::call`] does this itself.
     pub fn handle_call_error(&self, validator: ValidatorIndex, error: &CallError) {
         let state = &self.follower.0;
         match *error {
             _ if state.is_disabled => {}
             CallError::Refused(Refusal::WrongEpoch {
                 validator_epoch, ..
-            }) if validator_epoch > self.network.epoch().0.into() => {
-                self.start_fetch(validator, validator_epoch);
-            }
+            }) => match u16::try_from(validator_epoch).map(Epoch) {
+                Ok(epoch) if epoch <= self.network.epoch() => self.send_amendment(validator, epoch),
+                _ => self.start_fetch(validator, validator_epoch),
+            },
             CallError::Unreachable { .. } => {
                 let max_faulty = self.network.thresholds().max_faulty();
                 let validators = (state.schedule.lock()).record_unreachable(validator, max_faulty);
@@ -152,6 +155,23 @@ impl Client {
         async move {
             let mut changes = follower.0.fetch_count.subscribe();
             let _ = changes.wait_for(|_| network.epoch() != epoch).await;
+        }
+    }
+
+    /// A faulty validator may have revealed the amendment after `epoch` to this client alone.
+    fn send_amendment(&self, validator: ValidatorIndex, epoch: Epoch) {
+        let Some(certified) = self.network.list_amendments(epoch).next() else {
+            return;
+        };
+        let (now, mut schedule) = (Instant::now(), self.follower.0.schedule.lock());
+        let is_due = |(sent_epoch, sent_at): &(Epoch, Instant)| {
+            *sent_epoch < epoch || *sent_at + RETRY_INTERVAL <= now
+        };
+        if schedule.submissions.get(&validator).is_none_or(is_due) {
+            schedule.submissions.insert(validator, (epoch, now));
+            drop(schedule);
+            let request = Request::SubmitAmendment(Box::new(certified.clone()));
+            self.transport.notify(validator, &request);
         }
     }
 

@@ -109,6 +109,9 @@ impl Transport for EpochTransport {
     }
 
     fn notify(&self, validator: ValidatorIndex, request: &Request) {
+        if let Request::SubmitAmendment(_) = request {
+            return;
+        }
         let validator_epoch = self.seats.lock().networks[validator.to_usize()].epoch();
         match is_late_submission(request, self.network.epoch().0.into(), validator_epoch) {
             true => self.inner.notify(validator, request),

@@ -160,3 +160,51 @@ async fn a_precondition_is_checked_against_the_window_and_delays_no_post() {
     assert_matches!(fourth, Err(WriteError::WrongPredecessor { previous, .. }) if *previous == third);
     assert_eq!(post_after_failover(&cluster).await, 4);
 }
+
+/// Its writer takes the next round at once, and the other writer's clock dates the mark before it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a post took a sequence that was reported as free")]
+async fn known_issue_a_prompt_post_outlives_a_synchronize_on_a_lagging_clock() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster).await;
+    sleep(Duration::from_secs(10)).await;
+    let post = writer.begin_post(1);
+    let other_writer = open_skewed_writer(&cluster, -1000);
+    assert_eq!(other_writer.synchronize().await.unwrap(), 1);
+    let result = post.post_block(create_block(1), ROOT).await;
+    assert!(
+        result.is_err(),
+        "known issue: a post took a sequence that was reported as free"
+    );
+}
+
+/// The contract of docs/gateway.md. The delayed requests for sequences 1 and 2 arrive at each step of it.
+#[tokio::test(start_paused = true)]
+async fn delayed_posts_with_preconditions_never_follow_another_block() {
+    for is_before_new_block in [true, false] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster).await;
+        assert_eq!(cluster.open_writer().synchronize().await.unwrap(), 1);
+        let post = |sequence: u64, previous_root: StateRoot, block_number: u8| {
+            (writer
+                .begin_post(sequence)
+                .with_previous_state_root(Some(previous_root)))
+            .post_block(create_block(block_number), StateRoot([block_number; 32]))
+        };
+        if is_before_new_block {
+            assert_eq!(get_header(post(1, ROOT, 1).await).sequence, 1);
+            assert_matches!(post(1, ROOT, 11).await, Err(WriteError::Conflict { .. }));
+            assert_matches!(
+                post(2, StateRoot([11; 32]), 12).await,
+                Err(WriteError::WrongPredecessor { .. })
+            );
+        } else {
+            assert_eq!(get_header(post(1, ROOT, 11).await).sequence, 1);
+            assert_matches!(post(1, ROOT, 1).await, Err(WriteError::Conflict { .. }));
+            assert_matches!(
+                post(2, StateRoot([1; 32]), 2).await,
+                Err(WriteError::WrongPredecessor { .. })
+            );
+        }
+    }
+}

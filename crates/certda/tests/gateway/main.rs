@@ -9,6 +9,7 @@ mod apps;
 mod cancellation;
 mod deployment;
 mod dishonest_app;
+mod epochs;
 mod failover;
 #[expect(dead_code, reason = "shared with the tests of the other commands")]
 #[path = "../command_line/harness.rs"]

@@ -94,3 +94,27 @@ async fn later_blocks_are_received_before_their_turn_and_leave_memory_to_their_p
     };
     tokio::join!(futures::future::join_all(later_blocks), retry_first_block);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a request took a sequence that was reported as free")]
+async fn known_issue_a_request_in_transit_outlives_synchronize() {
+    use tokio::io::AsyncWriteExt;
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    let mut socket = gateway.connect().await;
+    assert_eq!(
+        expect_json(gateway.synchronize_app()).await["next_sequence"],
+        0
+    );
+    // To the gateway, these bytes may have been sent before `synchronize`, and delayed.
+    let path = build_block_path(0).replace("{app}", &gateway.app_ids[0]);
+    let request = format!(
+        "PUT {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: 3\r\n\r\nold"
+    );
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let response = read_until_closed(socket).await;
+    assert!(
+        !response.starts_with("HTTP/1.1 200"),
+        "known issue: a request took a sequence that was reported as free"
+    );
+}
