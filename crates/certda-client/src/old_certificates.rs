@@ -1,7 +1,7 @@
 //! Applies H5 and H6 of journal/epochs.md to certificates that are not verified yet, so that a client
 //! verifies one head and not one for each answer.
 
-use certda_core::{Certificate, Network, Subject};
+use certda_core::{Certificate, Network, Subject, Timestamp};
 use std::collections::BTreeMap;
 
 /// Counts the claims of old certificates, whose signatures prove nothing. Each validator makes at
@@ -9,20 +9,35 @@ use std::collections::BTreeMap;
 pub(crate) struct OldClaims<'a> {
     network: &'a Network,
     claim_counts: BTreeMap<Subject, usize>,
+    copy_counts: BTreeMap<(Subject, Timestamp), usize>,
 }
 
 impl<'a> OldClaims<'a> {
-    pub fn new(network: &'a Network, claims: impl IntoIterator<Item = &'a Certificate>) -> Self {
-        let mut claim_counts = BTreeMap::new();
+    pub fn new<'b>(
+        network: &'a Network,
+        claims: impl IntoIterator<Item = &'b Certificate>,
+    ) -> Self {
+        let (mut claim_counts, mut copy_counts) = (BTreeMap::new(), BTreeMap::new());
         for claim in claims {
             if network.is_old_epoch(claim.epoch) {
                 *claim_counts.entry(claim.subject).or_default() += 1;
+                *copy_counts
+                    .entry((claim.subject, claim.timestamp))
+                    .or_default() += 1;
             }
         }
         Self {
             network,
             claim_counts,
+            copy_counts,
         }
+    }
+
+    /// Orders the claims of one subject, the best highest. Leaked keys can sign any timestamp, so among
+    /// old ones the most common is preferred: of a quorum's answers, most are correct.
+    pub fn rank_claim(&self, claim: &Certificate) -> usize {
+        let copy_count = self.copy_counts.get(&(claim.subject, claim.timestamp));
+        copy_count.map_or(usize::MAX, |count| *count)
     }
 
     /// Whether `claim` may be accepted if its signature is valid: it is not old, or a correct validator

@@ -6,8 +6,8 @@ use certda_core::{
     Verified,
 };
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::collections::HashMap;
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -47,22 +47,18 @@ impl ClaimVerifier {
     }
 
     /// The valid state certificate of `app_id` with the highest sequence, and then the latest timestamp.
-    /// Leaked keys can sign any timestamp, so among old certificates the most common one is preferred.
     pub fn find_highest_state(
         &mut self,
         app_id: AppId,
         mut certificates: Vec<Claim<&Certificate>>,
     ) -> Option<Verified<Certificate>> {
-        let mut copy_counts = BTreeMap::<_, usize>::new();
-        for (_, own) in
-            (certificates.iter()).filter(|(_, own)| self.network.is_old_epoch(own.epoch))
-        {
-            *copy_counts.entry((own.subject, own.timestamp)).or_default() += 1;
-        }
+        let claims = OldClaims::new(&self.network, certificates.iter().map(|(_, own)| *own));
         certificates.sort_by_key(|(_, own)| {
-            let copy_count = copy_counts.get(&(own.subject, own.timestamp));
-            let copy_count = copy_count.map_or(usize::MAX, |count| *count);
-            Reverse((get_sequence(app_id, own), copy_count, own.timestamp))
+            Reverse((
+                get_sequence(app_id, own),
+                claims.rank_claim(own),
+                own.timestamp,
+            ))
         });
         self.find_valid(&certificates, |network, certificate| {
             get_sequence(app_id, certificate)?;

@@ -2,6 +2,7 @@
 
 use crate::old_certificates::{OldClaims, find_unaccepted_sequence};
 use certda_core::{Network, Promises, RoundPromise, ValidatorIndex};
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 /// The promises of one attempt that do not count yet. None is verified.
@@ -16,31 +17,41 @@ impl DeferredPromises {
         promises: &mut Promises,
         reports: Vec<(ValidatorIndex, RoundPromise)>,
     ) {
-        let mut add_or_defer = |deferred: &mut Self,
-                                validator,
-                                report: RoundPromise,
-                                is_credible: bool| {
-            let next_sequence =
-                (promises.head_header()).map_or(0, |own| own.sequence.saturating_add(1));
-            let is_unaccepted =
-                |head: &_| find_unaccepted_sequence(network, head, next_sequence).is_some();
-            match !is_credible && report.head.as_ref().is_some_and(is_unaccepted) {
-                true => drop(deferred.0.insert(validator, report)),
-                false => promises.add_promise(validator, promises.verify_promise(network, report)),
-            }
-        };
         for (validator, report) in reports {
             self.0.remove(&validator);
-            add_or_defer(self, validator, report, false);
+            self.add_or_defer(network, promises, validator, report, false);
+        }
+        // Before a quorum, most of the claims of a header may be those of liars.
+        if self.0.len() + promises.promise_count() < network.thresholds().quorum() {
+            return;
         }
         let claims = OldClaims::new(network, self.0.values().filter_map(|own| own.head.as_ref()));
-        let is_credible = |own: &RoundPromise| own.head.iter().all(|head| claims.is_credible(head));
-        let flags = Vec::from_iter(self.0.values().map(is_credible));
-        let mut deferred = Vec::from_iter(std::mem::take(&mut self.0).into_iter().zip(flags));
+        let rank_report = |(validator, report): (_, RoundPromise)| {
+            let head = report.head.as_ref().filter(|head| claims.is_credible(head));
+            (head.map(|head| claims.rank_claim(head)), validator, report)
+        };
+        let mut deferred = Vec::from_iter(std::mem::take(&mut self.0).into_iter().map(rank_report));
         // The credible heads come first, since they may cover the others.
-        deferred.sort_by_key(|(_, is_credible)| !is_credible);
-        for ((validator, report), is_credible) in deferred {
-            add_or_defer(self, validator, report, is_credible);
+        deferred.sort_by_key(|(rank, ..)| Reverse(*rank));
+        for (rank, validator, report) in deferred {
+            self.add_or_defer(network, promises, validator, report, rank.is_some());
+        }
+    }
+
+    fn add_or_defer(
+        &mut self,
+        network: &Network,
+        promises: &mut Promises,
+        validator: ValidatorIndex,
+        report: RoundPromise,
+        is_confirmed: bool,
+    ) {
+        let next_sequence =
+            (promises.head_header()).map_or(0, |own| own.sequence.saturating_add(1));
+        let is_unaccepted = |head| find_unaccepted_sequence(network, head, next_sequence).is_some();
+        match !is_confirmed && report.head.as_ref().is_some_and(is_unaccepted) {
+            true => drop(self.0.insert(validator, report)),
+            false => promises.add_promise(validator, promises.verify_promise(network, report)),
         }
     }
 }

@@ -276,3 +276,18 @@ async fn a_promise_with_an_unconfirmed_head_does_not_count() {
     epochs.store_head(1..3, &hidden);
     assert_matches!(synchronize.await, Ok(2));
 }
+
+#[tokio::test(start_paused = true)]
+async fn leaked_keys_do_not_change_the_timestamp_that_a_repeated_post_returns() {
+    let epochs = Epochs::new();
+    let (_, first) = epochs.start_writer_with_one_state().await;
+    let timestamp = epochs.cluster.get_validator(0).states[&0].timestamp;
+    epochs.enter_epoch(ALL, &advance_epochs(&epochs.cluster.network, 2));
+    let forged = epochs.certify_in_first_epoch(first);
+    assert_ne!(forged.timestamp, timestamp);
+    (epochs.cluster).map_validators(0..2, |own| own.app_state.head = Some(forged.clone()));
+    (epochs.cluster).map_validators(3..7, |own| own.round_trip = 10 * ROUND_TRIP);
+    let writer = epochs.open_writer();
+    let result = writer.post_block(create_block(0), ROOT, Some(0)).await;
+    assert_eq!(result.unwrap().timestamp, timestamp);
+}
