@@ -44,3 +44,8 @@ in an earlier epoch, after the request arrived. That verdict cannot change: corr
 Every verdict now takes such a quorum. The clock sample that served before could be 10 s old.
 
 An export has the amendments in each manifest, not in a file beside the parts. A sealed part may be moved anywhere, and must verify alone. That costs 4 KB for each amendment with 100 validators.
+
+## Cost
+
+`certda bench --apps 20 --size 128KiB --rate 5 --duration 10s` against 25 validators, in three alternating runs on 26 cores that other jobs also used (load average 50 to 100).
+The clients' CPU time for 1,000 blocks, with their start, was 5.6, 5.0 and 5.5 s before the change, and 5.1, 5.1 and 5.4 s after it.
