@@ -35,6 +35,7 @@ The SDK stores nothing unless it is given a directory, since a library should no
 | H6 for `get_app` and listings | They wait for one more answer for each unconfirmed head, and then report its sequence as possibly certified | One suspended app would otherwise fail every listing |
 | H8 for a range of states | f + 1 validators confirm the last old one, and the hashes the others | Confirming all would multiply a replay's certificate reads by f + 1. So a liar with leaked keys can alter the timestamps inside a range. An expiry is still judged from a quorum |
 | H8 for `last_expired` | If f + 1 reach a sequence but report different headers, the result carries a later certificate | A replay links the next header to a certificate at that sequence, so a forged one would be reported as a fork |
+| H8 for an invalid encoding | A read tries the proof of each old certificate | It first needed f + 1 equal ones. The simulation showed that correct validators hold different proofs of one blob, which was then unreadable |
 | H2: every request names its epoch | A one-way certificate submission of an earlier epoch is served | Found by changing the epoch at each millisecond of a takeover: the writer never learned of the refusal, and its next read waited 4.8 s for the lost certificate |
 
 ## Verdicts and exports

@@ -111,13 +111,40 @@ impl Reader {
                 Err(self.read_proof(&certificate, partial, attempt).await)
             }
             FetchOutcome::NotFound => Err(ReadError::NotFound),
-            FetchOutcome::Unavailable { fragment_count } => Err(ReadError::Unavailable {
-                cause: format!(
-                    "retrieved {fragment_count} of the {} fragments that rebuild blob {blob_id}",
-                    self.client.network.thresholds().data_fragment_count()
-                ),
-            }),
+            FetchOutcome::Unavailable { fragment_count } => {
+                self.check_old_proofs(partial, attempt).await?;
+                Err(ReadError::Unavailable {
+                    cause: format!(
+                        "retrieved {fragment_count} of the {} fragments that rebuild blob {blob_id}",
+                        self.client.network.thresholds().data_fragment_count()
+                    ),
+                })
+            }
         }
+    }
+
+    /// Returns the first proof that holds, of those that the attempt's old certificates name. The order
+    /// is random, since leaked keys can name any blob.
+    async fn check_old_proofs(
+        &self,
+        partial: &PartialFragments,
+        attempt: Attempt,
+    ) -> Result<(), ReadError> {
+        let take_certificates = |own: &mut PartialFetch| std::mem::take(&mut own.old_certificates);
+        let certificates = partial.blob.lock().as_mut().map(take_certificates);
+        let Some(mut certificates) = certificates.filter(|own| !own.is_empty()) else {
+            return Ok(());
+        };
+        certificates.sort_by_key(|own| own.subject.stored_blob_id());
+        certificates.dedup_by_key(|own| own.subject.stored_blob_id());
+        self.create_random_generator().shuffle(&mut certificates);
+        for certificate in certificates {
+            let error = self.read_proof(&certificate, partial, attempt).await;
+            if let ReadError::InvalidEncoding { .. } = error {
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 
     /// Follows a `Subject::InvalidEncoding` certificate to its proof, and verifies that.

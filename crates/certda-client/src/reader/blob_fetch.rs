@@ -1,8 +1,7 @@
 //! The progress of one blob within a fetch: whom to ask next, and when the outcome is known.
 
 use certda_core::{
-    BlobId, Certificate, CertificateKey, Network, Thresholds, ValidatorIndex, Verified,
-    VerifiedFragment,
+    BlobId, Certificate, Network, Thresholds, ValidatorIndex, Verified, VerifiedFragment,
 };
 
 /// The result of fetching one blob's fragments.
@@ -14,7 +13,7 @@ use certda_core::{
 pub enum FetchOutcome {
     /// Not decoded yet: pass them to `Codec::reconstruct_blob`.
     Fragments(Vec<VerifiedFragment>),
-    /// A `Subject::InvalidEncoding` certificate about the blob.
+    /// A `Subject::InvalidEncoding` certificate about the blob, of the current or the previous epoch.
     InvalidEncoding(Verified<Certificate>),
     /// A quorum denied the blob.
     NotFound,
@@ -29,7 +28,7 @@ pub enum FetchOutcome {
 pub(crate) enum CheckedAnswer {
     Fragment(VerifiedFragment),
     InvalidEncoding(Verified<Certificate>),
-    /// It counts once `f + 1` validators have served it (H8).
+    /// Only its proof confirms it (H8), since correct validators may hold different proofs.
     OldInvalidEncoding(Verified<Certificate>),
     Denial,
     /// No fragment, and no denial.
@@ -42,13 +41,13 @@ pub(super) struct BlobFetch {
     pub size: Option<usize>,
     /// The validators that answered without a fragment.
     pub non_holders: Vec<ValidatorIndex>,
+    /// One for each [`CheckedAnswer::OldInvalidEncoding`].
+    pub old_certificates: Vec<Verified<Certificate>>,
     thresholds: Thresholds,
     /// The validators that have not been asked, the preferred one last.
     candidates: Vec<ValidatorIndex>,
     fragments: Vec<VerifiedFragment>,
     invalid_encoding: Option<Verified<Certificate>>,
-    /// One for each [`CheckedAnswer::OldInvalidEncoding`].
-    old_keys: Vec<CertificateKey>,
     denial_count: usize,
     /// Requests in flight, and those of them that are past the hedge delay.
     in_flight_count: usize,
@@ -68,7 +67,7 @@ impl BlobFetch {
             candidates,
             fragments: Vec::new(),
             invalid_encoding: None,
-            old_keys: Vec::new(),
+            old_certificates: Vec::new(),
             denial_count: 0,
             in_flight_count: 0,
             late_count: 0,
@@ -137,13 +136,8 @@ impl BlobFetch {
                 self.invalid_encoding = Some(certificate);
             }
             Some(CheckedAnswer::OldInvalidEncoding(certificate)) => {
-                let key = CertificateKey::from_certificate(&certificate);
-                self.old_keys.push(key);
+                self.old_certificates.push(certificate);
                 self.non_holders.push(validator);
-                let copy_count = self.old_keys.iter().filter(|own| **own == key).count();
-                if copy_count > self.thresholds.max_faulty() {
-                    self.invalid_encoding = Some(certificate);
-                }
             }
             Some(CheckedAnswer::Denial) => {
                 self.denial_count += 1;
@@ -167,7 +161,7 @@ impl BlobFetch {
         self.candidates.is_empty()
             && self.fragments.len() + self.in_flight_count < self.thresholds.data_fragment_count()
             && self.denial_count + self.in_flight_count < self.thresholds.quorum()
-            && (self.old_keys.is_empty() || self.in_flight_count == 0)
+            && (self.old_certificates.is_empty() || self.in_flight_count == 0)
     }
 
     /// Whether the requests in flight can only help the next attempt.
@@ -178,6 +172,7 @@ impl BlobFetch {
     pub fn is_finished(&self) -> bool {
         self.has_all_fragments()
             || self.invalid_encoding.is_some()
+            || self.old_certificates.len() > self.thresholds.max_faulty()
             || self.is_denied()
             || (self.is_unreachable() && !self.is_draining())
     }

@@ -11,8 +11,8 @@ use super::holder_order::{HolderPreference, order_systematic_first};
 use super::ranking::{Failure, MAX_HEDGE_DELAY, MIN_HEDGE_DELAY};
 use super::retry::Attempt;
 use certda_core::{
-    BlobId, Epoch, Fragment, FragmentAnswer, List, MAX_LIST_LENGTH, Request, Response,
-    ValidatorIndex, VerifiedFragment,
+    BlobId, Certificate, Epoch, Fragment, FragmentAnswer, List, MAX_LIST_LENGTH, Request, Response,
+    ValidatorIndex, Verified, VerifiedFragment,
 };
 use certda_net::CallError;
 use futures::future::{BoxFuture, Shared};
@@ -83,17 +83,20 @@ impl Reader {
             Some(earlier) => fetch.resume_blob(earlier.fragments, BTreeMap::new()),
             None => fetch.resume_blob(Vec::new(), BTreeMap::new()),
         }
-        let Some(blob) = fetch.run().await.pop() else {
+        let Some(mut blob) = fetch.run().await.pop() else {
             return FetchOutcome::Unavailable { fragment_count: 0 };
         };
+        let old_certificates = std::mem::take(&mut blob.old_certificates);
         let (outcome, fragments) = blob.into_outcome();
         if let FetchOutcome::Unavailable { .. } = outcome {
-            if let Some(signal) = &self.failure_signal {
+            let is_invalid = old_certificates.len() > self.client.network.thresholds().max_faulty();
+            if let Some(signal) = self.failure_signal.as_ref().filter(|_| !is_invalid) {
                 signal.notify_one();
             }
             *partial.lock() = Some(PartialFetch {
                 blob_id,
                 epoch: fetch.epoch,
+                old_certificates,
                 fragments,
                 pending_responses: fetch.pending_responses,
             });
@@ -110,6 +113,8 @@ pub(super) struct PartialFetch {
     blob_id: BlobId,
     /// That of the attempt's start.
     epoch: Epoch,
+    /// The attempt's old certificates that the blob is an invalid encoding.
+    pub old_certificates: Vec<Verified<Certificate>>,
     /// Fewer than `k`.
     fragments: Vec<VerifiedFragment>,
     pending_responses: BTreeMap<ValidatorIndex, PendingResponse>,

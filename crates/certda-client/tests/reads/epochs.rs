@@ -327,12 +327,37 @@ async fn leaked_keys_make_no_blob_an_invalid_encoding_and_add_none_to_an_audit()
         .await
         .unwrap();
     assert_eq!(report.holder_counts, [(7, 1), (10, 2)].into());
+}
 
-    epochs.store_certificate(3..4, &forged);
+/// Liars name a valid blob as the proof, and every second correct validator names one that is gone.
+#[tokio::test(start_paused = true)]
+async fn an_old_invalid_encoding_is_confirmed_by_its_proof() {
+    let epochs = Epochs::in_epoch_2(None);
+    let (network, app_id) = (&epochs.network, epochs.app_id);
+    let blob_id = network.store_invalid_blob(app_id);
+    let Err(ReadError::InvalidEncoding { proof, .. }) =
+        epochs.create_reader().get_blob(blob_id).await
+    else {
+        panic!("expected an invalid encoding");
+    };
+    let proof_blob = network.network.codec().encode_proof_blob(&proof).unwrap();
+    network.store_encoding(&proof_blob);
     network.update_all(|own| drop(own.fragments.remove(&blob_id)));
-    network.set_behavior(4..10, Behavior::CatchingUp);
-    let outcomes = reader.fetch_fragments(&[blob_id], 0, &[]).await;
-    assert_matches!(outcomes[..], [FetchOutcome::InvalidEncoding(_)]);
+    for index in 0..10 {
+        let proof_blob_id = match index {
+            0..3 => epochs.states[0].subject.blob_id(),
+            _ if index % 2 == 1 => proof_blob.blob_id(),
+            _ => BlobId([u8::try_from(index).unwrap(); 32]),
+        };
+        let subject = Subject::InvalidEncoding {
+            app_id,
+            blob_id,
+            proof_blob_id,
+        };
+        epochs.store_certificate(index..index + 1, &network.certify_subject(subject));
+    }
+    let result = epochs.create_reader().get_blob(blob_id).await;
+    assert_matches!(result, Err(ReadError::InvalidEncoding { .. }));
 }
 
 #[tokio::test(start_paused = true)]
