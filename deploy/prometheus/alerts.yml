@@ -134,6 +134,28 @@ groups:
         annotations:
           summary: Validator {{ $labels.instance }} proved that a certified blob is an invalid encoding
 
+      - alert: CertdaAmendmentPending
+        expr: count by (amendment_hash) (certda_validator_amendment_approved == 1)
+        labels: {severity: info}
+        annotations:
+          summary: Amendment {{ $labels.amendment_hash }} is approved by {{ $value }} of the scraped validators
+          runbook: docs/runbooks.md#an-operator-leaves
+
+      - alert: CertdaAmendmentStuck
+        expr: certda_validator_amendment_locked == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Validator {{ $labels.instance }} has seen a quorum approve an amendment that is not certified
+          runbook: docs/runbooks.md#an-amendment-is-stuck
+
+      - alert: CertdaEpochChanged
+        expr: delta(certda_validator_epoch[1h]) > 0
+        labels: {severity: info}
+        annotations:
+          summary: Validator {{ $labels.instance }} is in a new epoch, so update its network file
+          runbook: docs/runbooks.md#an-operator-leaves
+
       - alert: CertdaGatewayDown
         expr: up{job="certda-gateway"} == 0
         for: 2m

@@ -289,3 +289,35 @@ tests:
             exp_annotations:
               summary: App bad has had no new state for 10 minutes
               runbook: docs/runbooks.md#an-app-has-stalled
+
+  - interval: 1m
+    input_series:
+      - {series: 'certda_validator_amendment_approved{instance="one",amendment_hash="ab"}', values: 1x10}
+      - {series: 'certda_validator_amendment_approved{instance="two",amendment_hash="ab"}', values: 1x10}
+      - {series: 'certda_validator_amendment_approved{instance="three"}', values: 0x10}
+      - {series: 'certda_validator_amendment_locked{instance="one",amendment_hash="ab"}', values: 1x10}
+      - {series: 'certda_validator_amendment_locked{instance="two",amendment_hash="ab"}', values: _x8 1 1}
+      - {series: 'certda_validator_epoch{instance="one"}', values: 0x10}
+      - {series: 'certda_validator_epoch{instance="three"}', values: 0x5 1x5}
+    alert_rule_test:
+      - alertname: CertdaAmendmentPending
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {amendment_hash: ab, severity: info}
+            exp_annotations:
+              summary: Amendment ab is approved by 2 of the scraped validators
+              runbook: docs/runbooks.md#an-operator-leaves
+      - alertname: CertdaAmendmentStuck
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {instance: one, amendment_hash: ab, severity: warning}
+            exp_annotations:
+              summary: Validator one has seen a quorum approve an amendment that is not certified
+              runbook: docs/runbooks.md#an-amendment-is-stuck
+      - alertname: CertdaEpochChanged
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {instance: three, severity: info}
+            exp_annotations:
+              summary: Validator three is in a new epoch, so update its network file
+              runbook: docs/runbooks.md#an-operator-leaves

@@ -14,7 +14,7 @@ use std::time::Duration;
 /// What a seat has just answered. The deciding validator adds its own, without a clock difference.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SeatReport {
-    /// Whether it is `ready`, with no suspended app.
+    /// Whether it is `ready`, which it may be with suspended apps (H6).
     pub is_ready: bool,
     /// The difference between its clock and the deciding validator's.
     pub clock_difference: Duration,
@@ -45,7 +45,7 @@ pub enum AgreementError {
     #[error("timestamp is outside the vote window; the validator's time is {validator_time}")]
     OutsideVoteWindow { validator_time: Timestamp },
     #[error(
-        "the clocks of {agreeing_count} seats agree with the validator's, and the quorum is {quorum}"
+        "{agreeing_count} seats answer with a clock that agrees with the validator's, and the quorum is {quorum}"
     )]
     UnconfirmedClock {
         agreeing_count: usize,

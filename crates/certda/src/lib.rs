@@ -3,6 +3,7 @@
 pub mod bench;
 pub mod commands;
 pub mod exit;
+pub mod governance;
 pub mod input;
 pub mod localnet;
 mod log_queue;

@@ -110,7 +110,8 @@ impl Writer {
             let cause = format!("it is for app {}", grant.app_id);
             return Err(WriteError::InvalidGrant { app_id, cause });
         }
-        if grant.verify(&client.network.get_latest()).is_err() {
+        // A discarded grant still names the app, and a later one may have been published.
+        if grant.find_standing(&client.network.get_latest()).is_err() {
             let cause = "it is not signed by this network's admin key".to_owned();
             return Err(WriteError::InvalidGrant { app_id, cause });
         }

@@ -28,10 +28,9 @@ impl Validator {
             ),
         ] {
             let family = Family::<[(&str, String); 1], Gauge>::default();
-            if let Some(draft) = draft {
-                let labels = [("amendment_hash", draft.amendment_hash.to_string())];
-                family.get_or_create(&labels).set(1);
-            }
+            let hash = draft.map(|draft| draft.amendment_hash.to_string());
+            let labels = [("amendment_hash", hash.unwrap_or_default())];
+            family.get_or_create(&labels).set(draft.is_some().into());
             registry.register(name, help, family);
         }
     }

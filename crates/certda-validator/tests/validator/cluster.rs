@@ -3,8 +3,11 @@
 use crate::fixture::*;
 use certda_core::testing::create_network;
 use certda_core::*;
-use certda_net::{CallError, Environment, Session, Transport};
+use certda_net::{
+    CallError, Environment, Session, Transport, check_request_epoch, is_bound_to_epoch,
+};
 use certda_store::{MemoryDisk, Store};
+use certda_validator::Validator;
 use futures::future::{BoxFuture, FutureExt, ready};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -14,8 +17,13 @@ use tokio::time::{Instant, sleep};
 
 const VALIDATOR_COUNT: u8 = 4;
 
+/// Given the sender, the receiver and the request, may answer in place of the receiver.
+type Script = Box<dyn Fn(u8, u8, &Request) -> Option<Response> + Send>;
+
 #[derive(Default)]
 struct Links {
+    validators: BTreeMap<u8, Arc<Validator>>,
+    script: Option<Script>,
     /// By sender and receiver.
     sessions: BTreeMap<(u8, u8), Arc<dyn Session>>,
     /// The polls and the requests for votes.
@@ -47,8 +55,20 @@ impl Transport for PeerTransport {
             let cause = "disconnected".to_owned();
             return ready(Err(CallError::Unreachable { cause })).boxed();
         };
+        let scripted = (links.script.as_ref()).and_then(|script| script(key.0, key.1, request));
+        let ends = [key.0, key.1].map(|index| links.validators[&index].clone());
         let request = request.clone();
-        let response = tokio::spawn(async move { call(&session, request).await });
+        let response = tokio::spawn(async move {
+            let [sender_epoch, receiver_epoch] = ends.map(|validator| validator.get_status().epoch);
+            match (
+                scripted,
+                check_request_epoch(sender_epoch.0.into(), receiver_epoch),
+            ) {
+                (Some(response), _) => response,
+                (None, Err(refusal)) if is_bound_to_epoch(&request) => Response::Refused(refusal),
+                (None, _) => call(&session, request).await,
+            }
+        });
         (response.map(|response| match response.unwrap() {
             Response::Refused(refusal) => Err(refusal.into()),
             response => Ok(response),
@@ -67,7 +87,8 @@ impl Transport for PeerTransport {
 
 pub struct Cluster {
     pub nodes: BTreeMap<u8, Fixture>,
-    network: Arc<Network>,
+    /// That of epoch 0, with which every validator starts.
+    pub network: Arc<Network>,
     started_at: Instant,
     links: Arc<Mutex<Links>>,
 }
@@ -99,6 +120,7 @@ impl Cluster {
         });
         let host = Host::new(self.started_at);
         let node = Fixture::start_validator(self.network.clone(), disk, index, host, transport);
+        (self.links.lock().validators).insert(index, node.validator.clone());
         self.nodes.insert(index, node);
         for other in self.nodes.keys().copied() {
             for (sender, receiver) in [(index, other), (other, index)] {
@@ -112,6 +134,7 @@ impl Cluster {
     pub fn stop_node(&mut self, index: u8) -> Option<MemoryDisk> {
         let node = self.nodes.remove(&index)?;
         node.host.abort_tasks();
+        self.links.lock().validators.remove(&index);
         (self.links.lock().sessions)
             .retain(|(sender, receiver), _| *sender != index && *receiver != index);
         Some(node.disk)
@@ -177,6 +200,13 @@ impl Cluster {
             holders.extend(is_found.then_some(*index));
         }
         holders
+    }
+
+    pub fn set_script(
+        &self,
+        script: impl Fn(u8, u8, &Request) -> Option<Response> + Send + 'static,
+    ) {
+        self.links.lock().script = Some(Box::new(script));
     }
 
     pub fn drop_intent_queries(&self, receiver: Option<u8>) {

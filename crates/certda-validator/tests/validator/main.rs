@@ -1,6 +1,7 @@
 //! One validator in virtual time, with scripted peers and jobs that a test can hold back.
 #![allow(clippy::unwrap_used, reason = "a test's helper fails by panicking")]
 
+mod admin_changes;
 mod amendments;
 mod backlog;
 mod batches;
@@ -9,6 +10,7 @@ mod cluster;
 mod commit_pacing;
 mod fixture;
 mod frames;
+mod governance;
 mod health;
 mod intent_completion;
 mod intent_recovery;

@@ -2,6 +2,7 @@
 
 use super::app::{RevokeArguments, read_admin_key};
 use crate::exit::ExitReason;
+use crate::governance::Survey;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
 use anyhow::{Context, Result, ensure};
@@ -15,8 +16,10 @@ use tokio::time::timeout;
 
 pub async fn publish_grant(options: &GlobalOptions, path: &Path) -> Result<()> {
     let (client, grant) = (options.create_client()?, read_grant_file(path)?);
+    // An amendment that the network file lacks may have replaced the admin key.
     ensure!(
-        grant.verify(&client.network.get_latest()).is_ok(),
+        grant.verify(&client.network.get_latest()).is_ok()
+            || (client.update_network().await).is_ok_and(|network| grant.verify(&network).is_ok()),
         "{} is not a grant that the network's admin signed",
         path.display()
     );
@@ -29,8 +32,9 @@ pub async fn publish_grant(options: &GlobalOptions, path: &Path) -> Result<()> {
 
 pub async fn revoke_app(options: &GlobalOptions, arguments: RevokeArguments) -> Result<()> {
     let (client, app_id) = (options.create_client()?, arguments.app_id);
-    let admin_key = read_admin_key(&arguments.admin_key, &client.network.get_latest())?;
+    // The read also moves the client to the epoch of the present admin key.
     let view = Reader::new(client.clone()).get_app(app_id).await;
+    let admin_key = read_admin_key(&arguments.admin_key, &client.network.get_latest())?;
     let latest = view.context("cannot read the app's latest grant")?.grant;
     // The time also outranks a default grant that no validator has seen, which a thief may hold.
     let serial_number = arguments.serial_number.unwrap_or_else(|| {
@@ -51,6 +55,12 @@ pub async fn revoke_app(options: &GlobalOptions, arguments: RevokeArguments) -> 
         Quota::ZERO,
     );
     let stored_count = submit_grant(&client, &grant).await?;
+    for draft in Survey::collect(&client).await.list_pending_drafts() {
+        tracing::warn!(
+            "amendment {} is pending; if it replaces the admin key, the new admin must revoke the app again",
+            draft.id.amendment_hash
+        );
+    }
     let result = json!({
         "app_id": app_id,
         "label": grant.label,

@@ -2,11 +2,12 @@
 
 use super::parameters::parse_address;
 use crate::exit::ExitReason;
+use crate::governance::{NewAdminFile, NewValidatorFile};
 use crate::options::GlobalOptions;
 use crate::output::{check_output, is_standard_output, print_result, print_summary, write_output};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use certda_client::{APP_KEY_FILE, KeyRole, WRITER_KEY_FILE, create_directory, create_key_file};
-use certda_core::{Ed25519SecretKey, ValidatorKeys};
+use certda_core::{Ed25519SecretKey, ValidatorIndex, ValidatorKeys};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 
@@ -17,19 +18,26 @@ pub enum KeygenCommand {
         /// The secret key file
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
+        /// To replace the admin of --network: write the signed public file for `network amend`
+        #[arg(long, value_name = "FILE")]
+        public_output: Option<PathBuf>,
     },
     /// Create an app's key in --app-dir, and print its app id
     App,
     /// Create a writer key in --app-dir, and print its public key for `app delegate`
     Writer,
-    /// Create a validator's keys, and the public file for `network create`
+    /// Create a validator's keys, and the public file for `network create` or `network amend`
     Validator {
         /// The secret key file
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
         /// Where clients and other validators reach this validator
         #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
-        address: String,
+        #[arg(required_unless_present = "seat")]
+        address: Option<String>,
+        /// For `network amend`: sign the keys for this seat of --network, by default with its address
+        #[arg(long, value_name = "INDEX")]
+        seat: Option<u16>,
         /// The file to share [default: --output with the extension .public.toml]
         #[arg(long, value_name = "FILE")]
         public_output: Option<PathBuf>,
@@ -38,14 +46,10 @@ pub enum KeygenCommand {
 
 pub fn run_keygen(options: &GlobalOptions, command: KeygenCommand) -> Result<()> {
     match command {
-        KeygenCommand::Admin { output } => {
-            let key = Ed25519SecretKey::from_seed(create_secret_key(&output, KeyRole::Admin)?);
-            let summary = json!({
-                "key_file": output.to_string_lossy(),
-                "admin_public_key": key.public_key(),
-            });
-            print_result(options.json, &summary)
-        }
+        KeygenCommand::Admin {
+            output,
+            public_output,
+        } => create_admin_key(options, &output, public_output.as_deref()),
         KeygenCommand::App => {
             let directory = options.get_app_directory()?;
             create_directory(directory)?;
@@ -66,20 +70,85 @@ pub fn run_keygen(options: &GlobalOptions, command: KeygenCommand) -> Result<()>
         KeygenCommand::Validator {
             output,
             address,
+            seat,
             public_output,
         } => {
             let public_path = public_output.unwrap_or(output.with_extension("public.toml"));
-            create_validator_keys(options, &output, address, &public_path)
+            create_validator_keys(
+                options,
+                &output,
+                address,
+                seat.map(ValidatorIndex),
+                &public_path,
+            )
         }
     }
+}
+
+fn create_admin_key(
+    options: &GlobalOptions,
+    key_path: &Path,
+    public_path: Option<&Path>,
+) -> Result<()> {
+    let mut network_id = None;
+    if let Some(public_path) = public_path {
+        check_public_output(public_path, key_path)?;
+        network_id = Some(options.read_network()?.id());
+    }
+    let key = Ed25519SecretKey::from_seed(create_secret_key(key_path, KeyRole::Admin)?);
+    if let Some((path, network_id)) = public_path.zip(network_id) {
+        write_output(
+            path,
+            toml::to_string(&NewAdminFile::sign(&key, network_id))?.as_bytes(),
+        )?;
+    }
+    let summary = json!({
+        "key_file": key_path.to_string_lossy(),
+        "public_file": public_path.map(Path::to_string_lossy),
+        "admin_public_key": key.public_key(),
+    });
+    print_summary(options.json, &summary, public_path)
 }
 
 fn create_validator_keys(
     options: &GlobalOptions,
     key_path: &Path,
-    address: String,
+    mut address: Option<String>,
+    seat: Option<ValidatorIndex>,
     public_path: &Path,
 ) -> Result<()> {
+    check_public_output(public_path, key_path)?;
+    let mut network_id = None;
+    if let Some(seat) = seat {
+        let network = options.read_network()?;
+        let count = network.validators().len();
+        let info = network.validators().get(seat.to_usize()).ok_or_else(|| {
+            ExitReason::Usage.to_error(format!(
+                "--seat is {seat}, and the network has {count} validators"
+            ))
+        })?;
+        address.get_or_insert_with(|| info.address.clone());
+        network_id = Some(network.id());
+    }
+    let address = address.context("--address is missing")?;
+    let keys = ValidatorKeys::from_seed(create_secret_key(key_path, KeyRole::Validator)?);
+    let text = match seat.zip(network_id) {
+        Some((seat, id)) => {
+            toml::to_string(&NewValidatorFile::sign(&keys, id, seat, address.clone()))
+        }
+        None => toml::to_string(&keys.to_info(address.clone())),
+    };
+    write_output(public_path, text?.as_bytes())?;
+    let summary = json!({
+        "key_file": key_path.to_string_lossy(),
+        "public_file": public_path.to_string_lossy(),
+        "address": address,
+        "identity_key": keys.identity_key.public_key(),
+    });
+    print_summary(options.json, &summary, Some(public_path))
+}
+
+fn check_public_output(public_path: &Path, key_path: &Path) -> Result<()> {
     check_output(public_path, &[])?;
     ensure!(
         !public_path.is_file()
@@ -87,16 +156,7 @@ fn create_validator_keys(
         "--public-output {} already exists or is the secret key file",
         public_path.display()
     );
-    let seed = create_secret_key(key_path, KeyRole::Validator)?;
-    let info = ValidatorKeys::from_seed(seed).to_info(address);
-    write_output(public_path, toml::to_string(&info)?.as_bytes())?;
-    let summary = json!({
-        "key_file": key_path.to_string_lossy(),
-        "public_file": public_path.to_string_lossy(),
-        "address": info.address,
-        "identity_key": info.identity_key,
-    });
-    print_summary(options.json, &summary, Some(public_path))
+    Ok(())
 }
 
 fn create_secret_key(path: &Path, role: KeyRole) -> Result<[u8; 32]> {

@@ -36,6 +36,12 @@ pub enum LocalnetCommand {
     /// Kill the given validators and delete their data, as in a disk loss
     #[command(mut_arg("validators", |argument| argument.required(true)))]
     Wipe(Selection),
+    /// Give the seats to new validators with empty disks, by amendments, and return when they are ready
+    #[command(mut_arg("validators", |argument| argument.required(true)))]
+    Replace(Selection),
+    /// Give the validators new keys, by amendments; they keep running
+    #[command(mut_arg("validators", |argument| argument.required(true)))]
+    RotateKey(Selection),
 }
 
 #[derive(clap::Args)]
@@ -64,7 +70,7 @@ pub struct Selection {
     /// The network's directory
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
-    /// Validator indexes and inclusive ranges; none selects all, except for wipe
+    /// Validator indexes and inclusive ranges; none selects all, except for wipe, replace and rotate-key
     #[arg(value_name = "INDEX|A-B", value_delimiter = ',', value_parser = parse_index_range)]
     validators: Vec<RangeInclusive<u16>>,
 }
@@ -83,12 +89,13 @@ impl Selection {
 }
 
 pub async fn run_localnet(options: &GlobalOptions, command: LocalnetCommand) -> Result<()> {
-    use LocalnetCommand::{Down, Kill, Pause, Resume, Start, Status, Up, Wipe};
+    use LocalnetCommand::{Down, Kill, Pause, Replace, Resume, RotateKey, Start, Status, Up, Wipe};
     let timeout = options.timeout.unwrap_or(DEFAULT_PROCESS_TIMEOUT);
-    let (localnet, indexes) = match &command {
+    let (mut localnet, indexes) = match &command {
         Up(arguments) => return run_up(options, arguments, timeout).await,
         Status(selection) | Down(selection) | Kill(selection) | Start(selection)
-        | Pause(selection) | Resume(selection) | Wipe(selection) => selection.open(timeout)?,
+        | Pause(selection) | Resume(selection) | Wipe(selection) | Replace(selection)
+        | RotateKey(selection) => selection.open(timeout)?,
     };
     match command {
         Up(_) | Status(_) => {
@@ -100,6 +107,12 @@ pub async fn run_localnet(options: &GlobalOptions, command: LocalnetCommand) -> 
         Pause(_) => localnet.pause_validators(&indexes)?,
         Resume(_) => localnet.resume_validators(&indexes)?,
         Wipe(_) => localnet.wipe_validators(&indexes).await?,
+        Replace(_) => localnet.replace_validators(&indexes).await?,
+        RotateKey(_) => localnet.rotate_keys(&indexes).await?,
+    }
+    if let Replace(_) | RotateKey(_) = command {
+        let result = json!({"validators": indexes, "epoch": localnet.network().epoch()});
+        return print_result(options.json, &result);
     }
     if options.json {
         print_result(true, &json!({"validators": indexes}))?;

@@ -63,7 +63,7 @@ enum Command {
     /// Create a secret key
     #[command(subcommand)]
     Keygen(keygen::KeygenCommand),
-    /// Create or inspect a network file
+    /// Create, inspect or amend a network
     #[command(subcommand)]
     Network(network::NetworkCommand),
     /// Admit, inspect or list apps

@@ -1,6 +1,6 @@
 //! The paths inside a generated network's directory.
 
-use certda_core::ValidatorIndex;
+use certda_core::{Epoch, ValidatorIndex};
 use std::path::{Path, PathBuf};
 
 pub(super) const NETWORK_FILE: &str = "network.toml";
@@ -41,6 +41,20 @@ impl NetworkLayout {
     pub fn validator(&self, index: ValidatorIndex) -> ValidatorLayout {
         ValidatorLayout {
             directory: self.validators_directory().join(index.to_string()),
+        }
+    }
+    /// The validator that takes the seat `index` once its amendment is certified.
+    pub fn successor(&self, index: ValidatorIndex) -> ValidatorLayout {
+        ValidatorLayout {
+            directory: self.directory.join(format!("successors/{index}")),
+        }
+    }
+    /// The validator that lost the seat `index` at the start of `epoch`.
+    pub fn predecessor(&self, index: ValidatorIndex, epoch: Epoch) -> ValidatorLayout {
+        ValidatorLayout {
+            directory: self
+                .directory
+                .join(format!("retired/{index}-epoch-{epoch}")),
         }
     }
 }

@@ -3,6 +3,7 @@
 //! All state is in the network's directory, so any process can control the validators, and they
 //! outlive the process that started them.
 
+mod amend;
 mod generate;
 mod layout;
 mod port_claims;

@@ -41,7 +41,9 @@ impl Localnet {
     pub async fn get_statuses(&self, indexes: &[ValidatorIndex]) -> Result<Vec<NodeStatus>> {
         let client = Client::new(self.network.clone());
         let processes = self.get_processes(indexes)?;
-        try_join_all(processes.iter().map(|process| get_status(&client, process))).await
+        let query_all =
+            || try_join_all(processes.iter().map(|process| get_status(&client, process)));
+        client.repeat_across_epochs(query_all).await
     }
 
     pub async fn wait_until_voting(&self, indexes: &[ValidatorIndex]) -> Result<()> {
@@ -109,7 +111,7 @@ async fn get_status(client: &Client, process: &ValidatorProcess) -> Result<NodeS
 }
 
 async fn query_state(client: &Client, index: ValidatorIndex) -> (NodeState, Option<String>) {
-    let call = client.transport.call(index, &Request::GetStatus);
+    let call = client.call(index, &Request::GetStatus);
     let cause = match tokio::time::timeout(STATUS_TIMEOUT, call).await {
         Ok(Ok(Response::Status(status))) => {
             let state = match status.state {

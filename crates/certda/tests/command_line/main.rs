@@ -2,6 +2,7 @@
 
 #![expect(clippy::unwrap_used, reason = "test helpers fail by panicking")]
 
+mod amendments;
 mod app_list;
 mod audit;
 mod audit_expiry;

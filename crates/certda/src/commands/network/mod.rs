@@ -1,14 +1,20 @@
 //! `certda network`.
 
+mod amend;
+mod approve;
+
+use super::block_on;
 use super::parameters::{
     MAX_APP_COUNT, ParameterArguments, QuotaArguments, create_count_parser, parse_address,
 };
+use crate::governance::read_toml_file;
 use crate::input::read_text;
 use crate::localnet::{NetworkSpec, generate_network};
 use crate::options::GlobalOptions;
 use crate::output::{is_standard_output, print_result, print_summary, write_output};
-use anyhow::{Context, Result, anyhow, ensure};
-use certda_core::{Ed25519PublicKey, Network, ValidatorInfo, parse_toml, to_milliseconds};
+use anyhow::{Context, Result, ensure};
+use certda_client::read_network_file;
+use certda_core::{Ed25519PublicKey, Network, to_milliseconds};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 
@@ -18,6 +24,18 @@ pub enum NetworkCommand {
     Create(CreateArguments),
     /// Check --network, and print its id, epoch and parameters
     Show,
+    /// Draft a change of validators' keys, addresses or the admin key
+    ///
+    /// Anyone can make a draft. It takes effect once a quorum of the operators has approved it.
+    Amend(amend::AmendArguments),
+    /// As an operator: show what a draft changes, and approve it
+    Approve(approve::ApproveArguments),
+    /// As an operator: take part in no draft that has been made so far
+    ///
+    /// An amendment that a quorum has already approved may still take effect.
+    Withdraw(approve::WithdrawArguments),
+    /// Add the certified amendments to --network
+    Update,
     /// FOR TESTS ONLY: write all keys and files of a network for a list of hosts
     ///
     /// Whoever runs this holds every validator's key, so the network tolerates no dishonesty.
@@ -62,6 +80,10 @@ pub fn run_network(options: &GlobalOptions, command: NetworkCommand) -> Result<(
         NetworkCommand::Show => {
             print_result(options.json, &describe_network(&*options.read_network()?))
         }
+        NetworkCommand::Amend(arguments) => block_on(amend::run_amend(options, arguments)),
+        NetworkCommand::Approve(arguments) => block_on(approve::run_approve(options, arguments)),
+        NetworkCommand::Withdraw(arguments) => block_on(approve::run_withdraw(options, arguments)),
+        NetworkCommand::Update => block_on(update_network_file(options)),
         NetworkCommand::Generate(arguments) => {
             let spec = NetworkSpec {
                 addresses: read_addresses(&arguments.hosts)?,
@@ -83,14 +105,7 @@ fn create_network_file(options: &GlobalOptions, arguments: &CreateArguments) -> 
         "--output {} already exists",
         arguments.output.display()
     );
-    let read_public_file = |path: &PathBuf| {
-        parse_toml::<ValidatorInfo>(&read_text(path)?).map_err(|cause| {
-            anyhow!(
-                "{} is not a validator's public file: {cause}",
-                path.display()
-            )
-        })
-    };
+    let read_public_file = |path: &PathBuf| read_toml_file(path, "a validator's public file");
     let validators = arguments.validators.iter().map(read_public_file);
     let network = Network::new(
         arguments.admin_public_key,
@@ -111,6 +126,21 @@ fn create_network_file(options: &GlobalOptions, arguments: &CreateArguments) -> 
         &describe_network(&network),
         Some(&arguments.output),
     )
+}
+
+/// Amendments verify themselves, so they are stored even if no quorum confirms that they are all.
+async fn update_network_file(options: &GlobalOptions) -> Result<()> {
+    let path = options.get_network_path()?;
+    let previous_epoch = read_network_file(path)?.epoch();
+    let client = options.create_client()?;
+    let confirmation = client.update_network().await;
+    if client.network.epoch() > previous_epoch {
+        write_output(path, client.network.get_latest().to_toml().as_bytes())?;
+    }
+    let mut result =
+        describe_network(&*confirmation.context("no quorum confirms the latest epoch")?);
+    result["previous_epoch"] = json!(previous_epoch);
+    print_result(options.json, &result)
 }
 
 fn read_addresses(path: &Path) -> Result<Vec<String>> {

@@ -1,0 +1,289 @@
+//! Four validators choose an amendment, beside rival drafts, crashes, a lost disk and a liar.
+
+use crate::cluster::Cluster;
+use crate::fixture::call;
+use certda_core::testing::{certify_statement, create_validator_keys};
+use certda_core::*;
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// Longer than the validators' longest pause between two tries.
+const RETRY_PERIOD: Duration = Duration::from_secs(25);
+/// After this, a draft of the present time is above every withdrawal.
+const WITHDRAWAL_PERIOD: Duration = Duration::from_secs(15);
+const LIAR: u8 = 3;
+
+/// Drafts with different values of `port` are rivals.
+async fn create_draft(cluster: &Cluster, port: u16) -> Draft {
+    sleep(Duration::from_millis(1)).await;
+    let mut amendment = cluster.network.create_amendment().unwrap();
+    amendment.addresses[0] = format!("moved:{port}");
+    let attempt = cluster.get_time();
+    Draft { amendment, attempt }
+}
+
+async fn send_as(cluster: &Cluster, sender: u8, receiver: u8, request: Request) -> Response {
+    call(
+        &cluster.nodes[&receiver].connect_peer(sender).await,
+        request,
+    )
+    .await
+}
+
+fn create_approval(draft: &Draft) -> Request {
+    Request::Approve {
+        draft: Box::new(draft.clone()),
+        expects_rotation: false,
+    }
+}
+
+pub async fn approve_draft(cluster: &Cluster, draft: &Draft, indexes: &[u8]) {
+    for &index in indexes {
+        let response = send_as(cluster, index, index, create_approval(draft)).await;
+        assert_eq!(response, Response::Done, "validator {index}");
+    }
+    sleep(Duration::from_millis(100)).await;
+}
+
+#[track_caller]
+fn assert_refusal(response: Response, text: &str) {
+    let is_expected =
+        matches!(&response, Response::Refused(refusal) if refusal.to_string().contains(text));
+    assert!(is_expected, "expected {text:?} in {response:?}");
+}
+
+async fn assert_refuses_draft(cluster: &Cluster, index: u8, draft: &Draft, text: &str) {
+    assert_refusal(
+        send_as(cluster, index, index, create_approval(draft)).await,
+        text,
+    );
+}
+
+/// What a liar can form from `q` approvals of `draft`.
+fn create_commit(cluster: &Cluster, draft: &Draft) -> Request {
+    let certificate = certify_statement(&cluster.network, draft.create_statement(), draft.attempt);
+    Request::Commit {
+        prepared: Box::new(PreparedAmendment {
+            amendment: draft.amendment.clone(),
+            certificate: certificate.into_inner(),
+        }),
+        timestamp: cluster.get_time(),
+    }
+}
+
+fn get_agreement(cluster: &Cluster, index: u8) -> AgreementStatus {
+    cluster.nodes[&index].validator.get_status().agreement
+}
+
+/// Every running validator has the amendment of `expected`, or none.
+async fn assert_amendment(cluster: &Cluster, expected: Option<&Draft>) {
+    for (index, node) in &cluster.nodes {
+        let after_epoch = Epoch::FIRST;
+        let session = node.open_anonymous_session();
+        let response = call(&session, Request::GetAmendments { after_epoch });
+        let Response::Amendments(List(amendments)) = response.await else {
+            panic!("validator {index} lists no amendments");
+        };
+        let found = amendments.first().map(|certified| &certified.amendment);
+        assert_eq!(
+            found,
+            expected.map(|draft| &draft.amendment),
+            "validator {index}"
+        );
+    }
+}
+
+/// Every validator loses what it has not synced.
+pub async fn crash_all(cluster: &mut Cluster) {
+    let disks = [0, 1, 2, 3].map(|index| cluster.stop_node(index).unwrap());
+    for (index, disk) in (0..).zip(disks) {
+        disk.crash(index.into());
+        cluster.start_node(index, disk).await;
+    }
+    sleep(Duration::from_secs(60)).await;
+}
+
+fn drop_requests(
+    cluster: &Cluster,
+    is_dropped: impl Fn(u8, u8, &Request) -> bool + Send + 'static,
+) {
+    cluster.set_script(move |sender, receiver, request| {
+        is_dropped(sender, receiver, request).then_some(Response::Refused(Refusal::Overloaded))
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_own_operator_approves_and_withdraws() {
+    let cluster = Cluster::start().await;
+    let draft = create_draft(&cluster, 1).await;
+    for request in [create_approval(&draft), Request::Withdraw] {
+        assert_refusal(
+            send_as(&cluster, 1, 0, request.clone()).await,
+            "only the operator",
+        );
+        let app = cluster.connect_app(0).await.session;
+        for session in [app, cluster.nodes[&0].open_anonymous_session()] {
+            let response = call(&session, request.clone()).await;
+            assert_eq!(response, Response::Refused(Refusal::NotAValidator));
+        }
+    }
+    assert_eq!(get_agreement(&cluster, 0), AgreementStatus::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rotation_is_refused_if_the_validator_lacks_the_keys() {
+    let cluster = Cluster::start().await;
+    let mut draft = create_draft(&cluster, 1).await;
+    draft.amendment = testing::create_replacement(&cluster.network, &[(0, 9)]);
+    let request = Request::Approve {
+        draft: Box::new(draft),
+        expects_rotation: true,
+    };
+    assert_refusal(
+        send_as(&cluster, 0, 0, request).await,
+        "would lose its seat",
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seat_is_not_changed_while_another_is_down() {
+    let mut cluster = Cluster::start().await;
+    cluster.stop_node(3);
+    let mut draft = create_draft(&cluster, 1).await;
+    draft.amendment = testing::create_replacement(&cluster.network, &[(2, 9)]);
+    assert_refuses_draft(&cluster, 0, &draft, "the limit is 1: [2, 3]").await;
+    draft.amendment = testing::create_replacement(&cluster.network, &[(3, 9)]);
+    approve_draft(&cluster, &draft, &[0, 1, 2]).await;
+    sleep(RETRY_PERIOD).await;
+    assert_amendment(&cluster, Some(&draft)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rival_drafts_wait_for_a_retry_that_takes_each_operator_one_command() {
+    let cluster = Cluster::start().await;
+    let (first, second) = (
+        create_draft(&cluster, 1).await,
+        create_draft(&cluster, 2).await,
+    );
+    approve_draft(&cluster, &first, &[0, 1]).await;
+    approve_draft(&cluster, &second, &[2, 3]).await;
+    assert_refuses_draft(&cluster, 2, &first, "is closed").await;
+    sleep(RETRY_PERIOD).await;
+    assert_amendment(&cluster, None).await;
+    let retry = create_draft(&cluster, 1).await;
+    approve_draft(&cluster, &retry, &[3, 2, 1]).await;
+    assert_amendment(&cluster, Some(&first)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn approvals_and_locks_outlast_crashes_and_one_lock_finishes_the_change() {
+    let mut cluster = Cluster::start().await;
+    let draft = create_draft(&cluster, 1).await;
+    approve_draft(&cluster, &draft, &[0, 1]).await;
+    // The first start replays the record, and the second reads it from the checkpoint.
+    for _ in 0..2 {
+        crash_all(&mut cluster).await;
+        assert_eq!(
+            get_agreement(&cluster, 1).approval,
+            Some(draft.compute_id())
+        );
+    }
+    drop_requests(&cluster, |sender, receiver, request| match request {
+        Request::GetApproval(_) => sender != 2,
+        Request::Commit { .. } => sender != receiver,
+        _ => false,
+    });
+    approve_draft(&cluster, &draft, &[2]).await;
+    crash_all(&mut cluster).await;
+    let locks = [0, 1, 2, 3].map(|index| get_agreement(&cluster, index).lock);
+    assert_eq!(locks, [None, None, Some(draft.compute_id()), None]);
+    assert_refuses_draft(&cluster, 2, &create_draft(&cluster, 2).await, "is locked").await;
+    assert_amendment(&cluster, None).await;
+
+    drop_requests(&cluster, |_, _, request| {
+        matches!(request, Request::GetApproval(_))
+    });
+    sleep(RETRY_PERIOD).await;
+    assert_amendment(&cluster, Some(&draft)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_validator_approves_no_rival_of_an_amendment_whose_certificate_is_hidden() {
+    let mut cluster = Cluster::start().await;
+    drop_requests(&cluster, |_, _, request| {
+        matches!(request, Request::GetApproval(_) | Request::Commit { .. })
+    });
+    let hidden = create_draft(&cluster, 1).await;
+    approve_draft(&cluster, &hidden, &[0, 1]).await;
+    for index in [0, 1] {
+        let commit = send_as(&cluster, LIAR, index, create_commit(&cluster, &hidden)).await;
+        assert!(matches!(commit, Response::Vote(_)), "{commit:?}");
+    }
+
+    cluster.start_node(1, Default::default()).await;
+    let early_rival = create_draft(&cluster, 2).await;
+    assert_refuses_draft(&cluster, 1, &early_rival, "has lost data").await;
+    let commit = send_as(&cluster, LIAR, 1, create_commit(&cluster, &early_rival)).await;
+    assert_refusal(commit, "has lost data");
+    sleep(Duration::from_secs(60) + WITHDRAWAL_PERIOD).await;
+    assert_eq!(get_agreement(&cluster, 1).lock, Some(hidden.compute_id()));
+    assert_refuses_draft(&cluster, 1, &early_rival, "is closed").await;
+    assert_refuses_draft(&cluster, 1, &create_draft(&cluster, 2).await, "is locked").await;
+
+    // Validator 1 has closed the attempt, and the liar stays silent.
+    cluster.stop_node(LIAR);
+    drop_requests(&cluster, |_, _, _| false);
+    sleep(RETRY_PERIOD).await;
+    assert_amendment(&cluster, None).await;
+    approve_draft(&cluster, &create_draft(&cluster, 1).await, &[0, 1, 2]).await;
+    assert_amendment(&cluster, Some(&hidden)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn invalid_signatures_of_a_liar_certify_nothing_and_delay_nothing() {
+    let cluster = Cluster::start().await;
+    let (draft, rival) = (
+        create_draft(&cluster, 1).await,
+        create_draft(&cluster, 2).await,
+    );
+    let message = VoteMessage::new(&cluster.network, &rival.create_statement(), rival.attempt);
+    let invalid_vote = message.sign(&create_validator_keys(LIAR).vote_key);
+    cluster.set_script(move |_, receiver, request| {
+        let is_signed = matches!(request, Request::GetApproval(_) | Request::Commit { .. });
+        (receiver == LIAR && is_signed).then_some(Response::Vote(invalid_vote))
+    });
+    approve_draft(&cluster, &draft, &[0, 1]).await;
+    let mut forged = create_commit(&cluster, &draft);
+    if let Request::Commit { prepared, .. } = &mut forged {
+        prepared.amendment = rival.amendment.clone();
+        prepared.certificate.subject = rival.create_statement();
+    }
+    assert_refusal(
+        send_as(&cluster, LIAR, 0, forged).await,
+        "invalid certificate",
+    );
+    sleep(RETRY_PERIOD).await;
+    assert_amendment(&cluster, None).await;
+    approve_draft(&cluster, &draft, &[2]).await;
+    assert_amendment(&cluster, Some(&draft)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prepare_certificate_that_a_liar_reveals_after_the_withdrawals_stops_no_rival() {
+    let mut cluster = Cluster::start().await;
+    let abandoned = create_draft(&cluster, 1).await;
+    approve_draft(&cluster, &abandoned, &[0, 1]).await;
+    cluster.stop_node(LIAR);
+    for index in 0..3 {
+        assert_eq!(
+            send_as(&cluster, index, index, Request::Withdraw).await,
+            Response::Done
+        );
+        let commit = send_as(&cluster, LIAR, index, create_commit(&cluster, &abandoned)).await;
+        assert_refusal(commit, "is closed");
+    }
+    sleep(WITHDRAWAL_PERIOD).await;
+    let rival = create_draft(&cluster, 2).await;
+    approve_draft(&cluster, &rival, &[0, 1, 2]).await;
+    assert_amendment(&cluster, Some(&rival)).await;
+}

@@ -1,0 +1,171 @@
+//! Operators change a running network with the commands of docs/epochs.md.
+
+use crate::harness::*;
+use bytes::Bytes;
+use certda_client::{Client, Reader, Writer, read_network_file};
+use certda_core::{Epoch, StateRoot};
+use serde_json::{Value, json};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A new validator's recovery takes the vote window and twice the clock allowance.
+const SHORT_WINDOW: &str = "--vote-window 4s --clock-allowance 1s";
+
+fn create_block(sequence: u64) -> Bytes {
+    sequence.to_le_bytes().repeat(300).into()
+}
+
+fn format_config(seat: usize) -> String {
+    format!("--config net/validators/{seat}/validator.toml")
+}
+
+/// Returns the arguments of `network approve`, without `--config`.
+fn create_draft(workspace: &Workspace, name: &str, changes: &str) -> String {
+    let draft = workspace.run_json(&format!("network amend {changes} --output {name}"));
+    format!(
+        "network approve {name} --hash {}",
+        get_text(&draft, "amendment_hash")
+    )
+}
+
+fn approve_draft(workspace: &Workspace, approve: &str, seat: usize) -> Value {
+    workspace.run_json(&format!("{approve} {}", format_config(seat)))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_operator_is_replaced_under_load_and_the_first_network_file_reads_every_block() {
+    let workspace = Arc::new(Workspace::with_localnet(SHORT_WINDOW));
+    let first = read_network_file(&workspace.resolve_path("net/network.toml")).unwrap();
+    let app_directory = workspace.resolve_path("net/apps/app-0");
+    let writer = (Writer::open(Client::new(first.clone()), &app_directory).await).unwrap();
+    let operators = workspace.clone();
+    let changes = tokio::task::spawn_blocking(move || {
+        operators.wait_until_ready();
+        operators.run_json("localnet rotate-key --dir net 2");
+        operators.run_json("localnet replace --dir net 0-3")
+    });
+    let mut epochs = Vec::new();
+    while !changes.is_finished() {
+        let sequence = epochs.len() as u64;
+        let post = writer.post_block(create_block(sequence), StateRoot::ZERO, Some(sequence));
+        epochs.push(post.await.unwrap().epoch);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(changes.await.unwrap()["epoch"], 5);
+    assert_eq!((epochs[0], epochs[epochs.len() - 1]), (Epoch(0), Epoch(5)));
+
+    // No validator that has signed a block of epoch 0 is left.
+    let client = Client::new(first.clone());
+    let reader = Reader::new(client.clone());
+    workspace.run_json("localnet kill --dir net 1");
+    for sequence in 0..epochs.len() as u64 {
+        let (_, block) = reader.get_block(writer.app_id(), sequence).await.unwrap();
+        assert_eq!(block, create_block(sequence), "sequence {sequence}");
+    }
+    for (old, new) in first
+        .validators()
+        .iter()
+        .zip(client.network.get_latest().validators())
+    {
+        assert_ne!(old.identity_key, new.identity_key);
+    }
+}
+
+#[test]
+fn operators_replace_the_admin_key_and_rotate_a_key_after_a_rival_draft() {
+    let workspace = Workspace::with_localnet(SHORT_WINDOW);
+    workspace.wait_until_ready();
+    workspace.write_file("first.toml", workspace.read_file("net/network.toml"));
+    workspace.write_blob("block", 1000);
+    let post = |app: usize, sequence: u64| {
+        format!(
+            "post block --sequence {sequence} --state-root {} --app-dir net/apps/app-{app}",
+            format_root(1)
+        )
+    };
+    workspace.run_json(&post(0, 0));
+    let app_id = get_text(&workspace.run_json(&post(1, 0)), "app_id");
+
+    workspace.run_json("keygen admin --output admin.key --public-output admin.toml");
+    workspace.run_json("keygen validator --seat 3 --output net/validators/3/validator.key.next --public-output 3.toml");
+    workspace.assert_failure(
+        "network amend --admin admin.toml --output draft",
+        2,
+        "--keep-all-grants",
+    );
+    workspace.assert_failure(
+        "network amend --move 4=host:1 --output draft",
+        1,
+        "seat 4 does not exist",
+    );
+    let changes = "--validator 3.toml --admin admin.toml --keep-grants net/apps/app-0/grant.toml";
+    let approve = create_draft(&workspace, "draft", changes);
+    let rival = create_draft(&workspace, "rival", "");
+
+    let unconfirmed = format!("network approve draft {}", format_config(3));
+    for text in [
+        "\"app-0\": keeps its grant",
+        "\"app-1\": loses its grant",
+        "keeps seat 3",
+        "nothing was approved",
+    ] {
+        workspace.assert_failure(&unconfirmed, 2, text);
+    }
+    let wrong_hash = format!("{unconfirmed} --hash {}", format_root(1));
+    workspace.assert_failure(&wrong_hash, 1, "--hash is");
+    for _ in 0..2 {
+        let result = approve_draft(&workspace, &approve, 0);
+        assert_eq!(result["approved_by"], json!([0]));
+        assert_eq!(result["waiting_for"], "2 more of 3 approvals");
+    }
+    approve_draft(&workspace, &rival, 1);
+    workspace.run_json(&format!("network withdraw {}", format_config(2)));
+    for seat in [1, 2] {
+        workspace.assert_failure(
+            &format!("{approve} {}", format_config(seat)),
+            1,
+            "is closed",
+        );
+    }
+    let status = String::from_utf8(workspace.run_command("status").stdout).unwrap();
+    assert_eq!(status.matches("1 of 3 approvals").count(), 2, "{status}");
+
+    let retry = create_draft(&workspace, "retry", "--retry draft");
+    for (seat, is_in_force) in [(1, false), (2, false), (3, true), (0, true)] {
+        assert_eq!(
+            approve_draft(&workspace, &retry, seat)["is_in_force"],
+            is_in_force
+        );
+    }
+    workspace.assert_failure(
+        &format!("{rival} {}", format_config(0)),
+        6,
+        "another amendment",
+    );
+    wait_until(|| {
+        !workspace
+            .resolve_path("net/validators/3/validator.key.next")
+            .exists()
+    });
+
+    workspace.run_json(&post(0, 1));
+    workspace.assert_failure(&post(1, 1), 7, "revoked");
+    let grant =
+        format!("app grant --app-id {app_id} --label again --serial-number 0 --output grant.toml");
+    workspace.assert_failure(&format!("{grant} --admin-key net/admin.key"), 1, "admin");
+    workspace.run_json(&format!("{grant} --admin-key admin.key"));
+    workspace.run_json("app publish grant.toml");
+    assert_eq!(workspace.run_json(&post(1, 1))["sequence"], 1);
+
+    let updated = workspace.run_json("network update --network first.toml");
+    assert_eq!(
+        (&updated["previous_epoch"], &updated["epoch"]),
+        (&json!(0), &json!(1))
+    );
+    assert_eq!(
+        read_network_file(&workspace.resolve_path("first.toml"))
+            .unwrap()
+            .epoch(),
+        Epoch(1)
+    );
+}
