@@ -105,6 +105,7 @@ at its own time. [docs/](../docs) describes the present.
 | [gateway-memory.md](gateway-memory.md) | One memory total for the gateway |
 | [gateway-write-budget.md](gateway-write-budget.md) | The gateway's write budget |
 | [alt-da-network-id.md](alt-da-network-id.md) | Alt-DA verdicts on another network |
+| [typescript-client.md](typescript-client.md) | The TypeScript client: the core in WebAssembly |
 | [gateway-pacing.md](gateway-pacing.md) | One gateway, many quotas |
 | [command-line-safeguards.md](command-line-safeguards.md) | Keeping the command line from destroying or leaking files |
 | [process-control.md](process-control.md) | Controlling and ending processes |

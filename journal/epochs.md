@@ -327,7 +327,7 @@ Until then every `SharedNetwork` stays in the epoch of its network file, and val
 | 3b. Governance: V3, V4 | Add `Approve`, `Withdraw`, `GetApproval`, `Commit` and `SubmitAmendment`. Keep one `AgreementState` under a lock, and sync its encoding before it is used or reported; `enter_epoch` gives the one to report. Fill `EpochAnswers<SeatReport>` from `GetStatus` and the own state for `approve_draft` and `withdraw_attempts`. Feed polled approvals to `Draft::create_aggregator`. Pass every lock through `PreparedAmendment::verify` and `handle_prepare_certificate`, then answer `Commit` with `sign_commit`. Aggregate with `create_commit_statement`, and hand the result to 3c. **At every loss of locks, and in a new seat, set `is_recovering`,** and call `finish_recovery` with the locks of the full pass. `AppGrant::verify` knows only the latest admin key: try each committee's, with `kept_grant_hashes`. Add the epoch and the pending amendment to the status, `network amend`, `approve` and `update`, and `localnet replace` and `rotate-key` |
 | 3c. Handover: H1 to H3, H5, H6, H8 | Give `Validator` the handle that `process` creates, in place of its `Arc<Network>`, and select the keys by the latest committee, also in `with_network`. In one function: `apply_amendments`, sync, `add_credential` after a rotation, and `publish_network` **under the lock that orders votes**. The server's check only hides a late answer; it does not stop the request. Load the stored amendments at a start, and call `fetch_amendments` after `WrongEpoch`, `UnknownEpoch` or a wrong key. Make `append_certificates` take only an `AcceptedCertificate`. Count peers with `EpochAnswers` or a new `CatchUp` for each epoch, and pass heads through `select_head`. Compare `epoch` wherever a signer bit means the own vote. `AttestedHeader::is_valid` refuses an old epoch: drop those attestations before sending, sign the own ones again, and decide whether a new seat's replaces its predecessor's. Add `Suspension`, and the seat and first epoch in the store's mark. The simulation's transport has no headers: it must call `check_request_epoch` before and after each request that `is_bound_to_epoch` |
 | 3d. Clients: H4 to H6, H8, H9 | Built. [following-epochs.md](following-epochs.md) has its choices, and where it differs from these rules |
-| 3e. Other verifiers | Implement `amendments.json` in `clients/typescript`, `contracts/` and `checks/promises`, which read only epoch 0. `calldata committee` prints epoch 0 |
+| 3e. Other verifiers | Implement `amendments.json` in `contracts/` and `checks/promises`, which read only epoch 0. [The TypeScript client](typescript-client.md#old-certificates) has it. `calldata committee` prints epoch 0 |
 | 4. Retention: V7 | Remove `AgreementError::RetentionChange`. `Network::parameters` has the latest retention: use the horizon in validators, and `get_committee(epoch)` for a certificate's promise, as `verify` does. Store the time at which each amendment was synced |
 | 5. Writer keys: V5, V6 | Add `Delegation`, its record and `SubmitDelegation`; put it in `WriterRound`, the proposals, `Principal::App`, `AppState` and `RoundPromise`. `Subject::encode_message` takes the serial number. Stored rounds and proposals need new tags, or a flag like that of an attestation's epoch. Add `app delegate` |
 

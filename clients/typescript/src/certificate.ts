@@ -1,24 +1,13 @@
-/** Offline verification of certificates and state links, as docs/protocol.md specifies it. */
+/** Offline verification of certificates, state links and the bytes of blobs. */
 
-import { equalBytes } from "@noble/curves/utils.js";
-import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { SIGNATURE_LENGTH, verifyVotes } from "./bls.js";
-import {
-  ByteReader,
-  HASH_LENGTH,
-  VerificationError,
-  encodeString,
-  encodeU64,
-  hashWithDomain,
-  parseHex,
-} from "./encoding.js";
-import type { Network } from "./network.js";
+import { encodeBytes, encodeList, unwrapResult, type CoreResult } from "./core.js";
+import { VerificationError } from "./errors.js";
+import { hexToBytes, normalizeHash } from "./hex.js";
+import { sendNetworkRequest, type Network } from "./network.js";
 
-const MAGIC = utf8ToBytes("certda");
-const FILE_VERSION = 1;
-const CERTIFICATE_FILE_KIND = 0;
-const EPOCH = 0n;
-const ZERO_HASH = "00".repeat(HASH_LENGTH);
+const ZERO_HASH = "00".repeat(32);
+/** Bounds the memory of one call of the module. A longer batch saves almost nothing. */
+const MAX_BATCH_LENGTH = 4096;
 
 /** The only certified header of its app at its sequence. Its blob is stored. */
 export interface StateHeader {
@@ -47,6 +36,8 @@ export interface Certificate<S extends Subject = Subject> {
   /** The certificate's identity. For a state, the next header's `previousHeaderHash`. */
   readonly subjectHash: string;
   readonly timestampMs: bigint;
+  /** Names the committee that signed it. */
+  readonly epoch: number;
   readonly signerCount: number;
   /** The certificate file. */
   readonly bytes: Uint8Array;
@@ -54,46 +45,49 @@ export interface Certificate<S extends Subject = Subject> {
 
 export type StateCertificate = Certificate<StateHeader>;
 
-/** Verifies a certificate file, binary or hex. Throws a `VerificationError` if it is not valid. */
-export function verifyCertificate(network: Network, file: Uint8Array | string): Certificate {
-  const reader = openFile(network, file, CERTIFICATE_FILE_KIND);
-  const certificate = readCertificate(network, reader);
-  reader.checkEnd();
-  return certificate;
+/** The module's JSON of a certificate. */
+export interface CertificateView extends Omit<Certificate, "subject" | "timestampMs" | "bytes"> {
+  subject: Exclude<Subject, StateHeader> | (Omit<StateHeader, "sequence"> & { sequence: string });
+  timestampMs: string;
+  bytes: string;
 }
 
-/** Reads and verifies the certificate that follows the header of a file. */
-export function readCertificate(network: Network, reader: ByteReader): Certificate {
-  const subjectOffset = reader.offset;
-  const subject = readSubject(reader);
-  const subjectBytes = reader.bytes.subarray(subjectOffset, reader.offset);
-  const timestampMs = reader.readU64();
-  const bitmap = reader.readBytes(reader.readU32());
-  const signature = reader.readBytes(SIGNATURE_LENGTH);
-
-  const signerKeys = selectSignerKeys(network, bitmap);
-  const subjectHash = hashWithDomain("certda/v1/subject", subjectBytes);
-  const subjectKind = subjectBytes.subarray(0, 1);
-  const voteMessage = concatBytes(
-    encodeString("certda/v1/vote"),
-    hexToBytes(network.id),
-    encodeU64(EPOCH),
-    subjectKind,
-    subjectHash,
-    encodeU64(timestampMs),
-  );
-  verifyVotes(signature, voteMessage, signerKeys);
+export function createCertificate(view: CertificateView): Certificate {
+  const { subject, timestampMs, bytes } = view;
   return {
-    subject,
-    subjectHash: bytesToHex(subjectHash),
-    timestampMs,
-    signerCount: signerKeys.length,
-    bytes: concatBytes(
-      reader.bytes.subarray(0, subjectOffset - 1),
-      Uint8Array.of(CERTIFICATE_FILE_KIND),
-      reader.bytes.subarray(subjectOffset, reader.offset),
-    ),
+    ...view,
+    subject:
+      subject.kind === "state" ? { ...subject, sequence: BigInt(subject.sequence) } : subject,
+    timestampMs: BigInt(timestampMs),
+    bytes: hexToBytes(bytes),
   };
+}
+
+/** Verifies a certificate file, binary or hex. Throws a `VerificationError` if it is not valid. */
+export function verifyCertificate(network: Network, file: Uint8Array | string): Certificate {
+  const [result] = verifyBatch(network, [file]) as [CoreResult<CertificateView>];
+  return createCertificate(unwrapResult(result));
+}
+
+/** Verifies `files` with shared pairings, and returns the certificate or the error of each. */
+export function verifyCertificates(
+  network: Network,
+  files: readonly (Uint8Array | string)[],
+): (Certificate | VerificationError)[] {
+  const results = [];
+  for (let start = 0; start < files.length; start += MAX_BATCH_LENGTH) {
+    results.push(...verifyBatch(network, files.slice(start, start + MAX_BATCH_LENGTH)));
+  }
+  return results.map((result) =>
+    "Ok" in result
+      ? createCertificate(result.Ok)
+      : new VerificationError(result.Err.reason, result.Err.message),
+  );
+}
+
+function verifyBatch(network: Network, files: readonly (Uint8Array | string)[]) {
+  const fields = [crypto.getRandomValues(new Uint8Array(32)), ...encodeList(files)];
+  return sendNetworkRequest(network, "verifyCertificates", fields) as CoreResult<CertificateView>[];
 }
 
 /** Like `verifyCertificate`, and requires that the subject is a state. */
@@ -101,11 +95,39 @@ export function verifyStateCertificate(
   network: Network,
   file: Uint8Array | string,
 ): StateCertificate {
-  const { subject, ...fields } = verifyCertificate(network, file);
+  return requireState(verifyCertificate(network, file));
+}
+
+export function requireState({ subject, ...fields }: Certificate): StateCertificate {
   if (subject.kind !== "state") {
     throw new VerificationError("wrong_subject", `expected a state, found ${subject.kind}`);
   }
   return { subject, ...fields };
+}
+
+/** Whether `certificate` is of an epoch before the previous one, whose keys may have leaked. */
+export function isOldCertificate(network: Network, certificate: Certificate): boolean {
+  return certificate.epoch + 1 < network.epoch;
+}
+
+/** Encodes `bytes` as a blob of `appId`, and returns its id. */
+export function computeBlobId(network: Network, appId: string, bytes: Uint8Array): string {
+  const fields = [hexToBytes(normalizeHash(appId)), ...encodeBytes(bytes)];
+  return sendNetworkRequest(network, "computeBlobId", fields) as string;
+}
+
+/** Checks that `bytes` are the blob that `subject` names, which also proves a valid encoding. */
+export function verifyBlob(
+  network: Network,
+  subject: Pick<Subject, "appId" | "blobId">,
+  bytes: Uint8Array,
+): void {
+  const actual = computeBlobId(network, subject.appId, bytes);
+  const expected = normalizeHash(subject.blobId);
+  if (actual !== expected) {
+    const message = `the bytes have blob id ${actual}, expected ${expected}`;
+    throw new VerificationError("wrong_blob_id", message);
+  }
 }
 
 /** The sequence that follows `head`: 0 if there is none. */
@@ -127,83 +149,4 @@ export function verifyStateLink(
     const predecessor = previous ? `header ${previous.subjectHash}` : "the start of a chain";
     throw new VerificationError("broken_link", `state ${sequence} does not follow ${predecessor}`);
   }
-}
-
-function decodeFile(file: Uint8Array | string): Uint8Array {
-  const bytes = typeof file === "string" ? utf8ToBytes(file) : file;
-  if (equalBytes(bytes.subarray(0, MAGIC.length), MAGIC)) return new Uint8Array(bytes);
-  return parseHex(new TextDecoder().decode(bytes));
-}
-
-/** Checks the header of a binary or hex file, and returns a reader at its body. */
-export function openFile(
-  network: Network,
-  file: Uint8Array | string,
-  expectedKind: number,
-): ByteReader {
-  const reader = new ByteReader(decodeFile(file));
-  if (!equalBytes(reader.readBytes(MAGIC.length), MAGIC)) {
-    throw new VerificationError("wrong_magic", "not a certda file");
-  }
-  const version = reader.readU8();
-  if (version !== FILE_VERSION) {
-    throw new VerificationError("unsupported_version", `found ${version}, not ${FILE_VERSION}`);
-  }
-  const networkId = reader.readHash();
-  if (networkId !== network.id) {
-    throw new VerificationError("wrong_network", `found ${networkId}, not ${network.id}`);
-  }
-  const fileKind = reader.readU8();
-  if (fileKind !== expectedKind) {
-    throw new VerificationError("malformed", `file kind is ${fileKind}, expected ${expectedKind}`);
-  }
-  return reader;
-}
-
-function readSubject(reader: ByteReader): Subject {
-  const kind = reader.readU8();
-  const appId = reader.readHash();
-  switch (kind) {
-    case 0:
-      return { kind: "blob", appId, blobId: reader.readHash() };
-    case 1:
-      return {
-        kind: "state",
-        appId,
-        sequence: reader.readU64(),
-        previousHeaderHash: reader.readHash(),
-        blobId: reader.readHash(),
-        stateRoot: reader.readHash(),
-      };
-    case 2:
-      return {
-        kind: "invalid_encoding",
-        appId,
-        blobId: reader.readHash(),
-        proofBlobId: reader.readHash(),
-      };
-    default:
-      throw new VerificationError("malformed", `unknown subject kind ${kind}`);
-  }
-}
-
-function selectSignerKeys({ voteKeys, quorum }: Network, bitmap: Uint8Array) {
-  const expectedLength = Math.ceil(voteKeys.length / 8);
-  if (bitmap.length !== expectedLength) {
-    throw new VerificationError("bitmap_length", `${bitmap.length} bytes, not ${expectedLength}`);
-  }
-  const signerKeys = [...bitmap].flatMap((byte, byteIndex) =>
-    [0, 1, 2, 3, 4, 5, 6, 7]
-      .filter((bit) => (byte >> bit) & 1)
-      .map((bit) => {
-        const index = 8 * byteIndex + bit;
-        const key = voteKeys[index];
-        if (!key) throw new VerificationError("unknown_signer", `no validator has index ${index}`);
-        return key;
-      }),
-  );
-  if (signerKeys.length < quorum) {
-    throw new VerificationError("too_few_signers", `${signerKeys.length} of ${quorum} signers`);
-  }
-  return signerKeys;
 }

@@ -1,50 +1,40 @@
 /** The HTTP client. It trusts no certificate, and no field of one, that it has not verified. */
 
-import { bytesToHex } from "@noble/hashes/utils.js";
+import { readFrameBatch } from "./block-frames.js";
 import {
+  computeBlobId,
   getNextSequence,
-  verifyCertificate,
-  verifyStateCertificate,
+  verifyBlob,
   verifyStateLink,
   type Certificate,
   type StateCertificate,
+  type Subject,
 } from "./certificate.js";
-import { VerificationError, normalizeHash } from "./encoding.js";
+import { GatewayError, VerificationError } from "./errors.js";
+import { bytesToHex, normalizeHash } from "./hex.js";
 import type { Network } from "./network.js";
-import { verifyRangeProof, type ProvenRange } from "./range-proof.js";
+import type { ProvenRange } from "./range-proof.js";
+import {
+  ResponseVerifier,
+  checkField,
+  checkState,
+  requireValid,
+  type VerifierOptions,
+} from "./response-verifier.js";
+import { followWithRetries, type FollowOptions } from "./retry.js";
+import { StateFollower, type FollowStatesOptions } from "./state-follower.js";
+import {
+  Transport,
+  extractCertificate,
+  parseJsonObject,
+  type RequestOptions,
+  type TransportOptions,
+} from "./transport.js";
 
-const DEFAULT_TIMEOUT_MS = 120_000;
-const RETRYABLE_STATUSES = [408, 429, 502, 503, 504];
+/** Below the 60 s after which nginx gives up by default. */
+const FOLLOW_WAIT_MS = 30_000;
 
-/** A refusal by the gateway, or a failure to reach it. */
-export class GatewayError extends Error {
-  override readonly name = "GatewayError";
-
-  constructor(
-    /** The HTTP status; undefined if no complete response arrived. */
-    readonly status: number | undefined,
-    /** The gateway's reason code, such as `preempted`, or `unreachable` or `unexpected_response`. */
-    readonly reason: string,
-    message: string,
-    options?: ErrorOptions,
-  ) {
-    super(`${reason}: ${message}`, options);
-  }
-
-  /** Whether the same call may succeed later. Repeating a write is always safe. */
-  get isRetryable(): boolean {
-    return this.status === undefined || RETRYABLE_STATUSES.includes(this.status);
-  }
-}
-
-export interface GatewayOptions {
-  url: string;
-  network: Network;
-  /** The app's or the gateway's token, if the gateway needs one for writes. */
-  token?: string;
-  /** Bounds each call, apart from its `waitMs`; two minutes by default. */
-  timeoutMs?: number;
-}
+export type GatewayOptions = TransportOptions & VerifierOptions;
 
 export interface WriteOptions {
   /**
@@ -57,11 +47,12 @@ export interface WriteOptions {
 export interface ReadOptions {
   /** How long the gateway waits for the state to exist: at most 60,000. */
   waitMs?: number;
+  signal?: AbortSignal | undefined;
 }
 
 export interface Block {
   certificate: StateCertificate;
-  /** Checked against the blob id by the gateway, not by this package. */
+  /** Verified against the certificate's blob id. */
   bytes: Uint8Array;
 }
 
@@ -82,16 +73,32 @@ export interface App {
 }
 
 export class GatewayClient {
-  readonly #options: GatewayOptions;
+  readonly #transport: Transport;
+  readonly #verifier: ResponseVerifier;
 
   constructor(options: GatewayOptions) {
-    this.#options = options;
+    this.#transport = new Transport(options);
+    this.#verifier = new ResponseVerifier(this.#transport, options);
+  }
+
+  /** The network in the latest epoch that this client knows. */
+  get network(): Network {
+    return this.#verifier.network;
+  }
+
+  /** Verifies the amendments that the gateway has. A certificate of a later epoch causes this too. */
+  updateNetwork(): Promise<Network> {
+    return this.#verifier.updateNetwork();
   }
 
   async postBlob(appId: string, bytes: Uint8Array): Promise<Certificate> {
-    const { body } = await this.#sendRequest(`${buildAppPath(appId)}/blobs`, { content: bytes });
-    const certificate = verifyCertificate(this.#options.network, extractCertificate(body));
+    const { body, blobId } = await this.#uploadBlob(`${buildAppPath(appId)}/blobs`, appId, bytes);
+    const certificate = await this.#verifier.verifyCertificate(extractCertificate(body));
+    if (certificate.subject.kind === "invalid_encoding") {
+      throw new VerificationError("wrong_subject", "expected a blob, found invalid_encoding");
+    }
     checkField("app id", certificate.subject.appId, normalizeHash(appId));
+    checkField("blob id", certificate.subject.blobId, blobId);
     return certificate;
   }
 
@@ -105,9 +112,10 @@ export class GatewayClient {
   ): Promise<StateCertificate> {
     const root = normalizeHash(stateRoot);
     const path = `${buildAppPath(appId)}/blocks/${sequence}?state_root=${root}${formatPrecondition("&", options)}`;
-    const { body } = await this.#sendRequest(path, { content: bytes });
-    const certificate = this.#verifyState(extractCertificate(body), appId, sequence);
+    const { body, blobId } = await this.#uploadBlob(path, appId, bytes);
+    const certificate = await this.#verifyState(extractCertificate(body), appId, sequence);
     checkField("state root", certificate.subject.stateRoot, root);
+    checkField("blob id", certificate.subject.blobId, blobId);
     return certificate;
   }
 
@@ -123,7 +131,7 @@ export class GatewayClient {
     const json = JSON.stringify({ blob_certificate: bytesToHex(blob.bytes), state_root: root });
     const path = `${buildAppPath(appId)}/states/${sequence}${formatPrecondition("?", options)}`;
     const { body } = await this.#sendRequest(path, { content: json });
-    const certificate = this.#verifyState(extractCertificate(body), appId, sequence);
+    const certificate = await this.#verifyState(extractCertificate(body), appId, sequence);
     checkField("state root", certificate.subject.stateRoot, root);
     checkField("blob id", certificate.subject.blobId, blobId);
     return certificate;
@@ -137,15 +145,22 @@ export class GatewayClient {
     const { body } = await this.#sendRequest(`${buildAppPath(appId)}/synchronize`, {
       method: "POST",
     });
-    const nextSequence = parseJsonBody(body)?.next_sequence;
+    const nextSequence = parseJsonObject(body).next_sequence;
     if (typeof nextSequence !== "number" || !Number.isSafeInteger(nextSequence)) {
       throw new VerificationError("malformed", "the response has no next sequence");
     }
     return BigInt(nextSequence);
   }
 
-  async getBlob(blobId: string): Promise<Uint8Array> {
-    return (await this.#sendRequest(`/v1/blobs/${normalizeHash(blobId)}`)).body;
+  /**
+   * Verifies the bytes if `blob` has the app id, like a certificate's subject. A blob id alone is not
+   * enough to encode them, so they are then the gateway's word.
+   */
+  async getBlob(blob: string | Pick<Subject, "appId" | "blobId">): Promise<Uint8Array> {
+    const blobId = normalizeHash(typeof blob === "string" ? blob : blob.blobId);
+    const { body } = await this.#sendRead(`/v1/blobs/${blobId}`, this.#getBlobLimit());
+    if (typeof blob !== "string") verifyBlob(this.network, blob, body);
+    return body;
   }
 
   async getBlock(
@@ -153,11 +168,16 @@ export class GatewayClient {
     sequence: number | bigint,
     options: ReadOptions = {},
   ): Promise<Block> {
-    const { headers, body } = await this.#sendRead(
-      `${buildAppPath(appId)}/blocks/${sequence}`,
-      options,
+    const { headers, body } = await this.#sendRead(`${buildAppPath(appId)}/blocks/${sequence}`, {
+      ...options,
+      ...this.#getBlobLimit(),
+    });
+    const certificate = await this.#verifyState(
+      headers.get("certda-certificate") ?? "",
+      appId,
+      sequence,
     );
-    const certificate = this.#verifyState(headers.get("certda-certificate") ?? "", appId, sequence);
+    verifyBlob(this.network, certificate.subject, body);
     return { certificate, bytes: body };
   }
 
@@ -182,13 +202,8 @@ export class GatewayClient {
   ): Promise<ProvenRange> {
     const query = new URLSearchParams({ offset: String(offset), length: String(length) });
     const path = `${buildAppPath(appId)}/blocks/${sequence}/range-proof?${query.toString()}`;
-    const range = verifyRangeProof(this.#options.network, (await this.#sendRequest(path)).body);
-    const { subject } = range.certificate;
-    if (subject.kind !== "state") {
-      throw new VerificationError("wrong_subject", `expected a state, found ${subject.kind}`);
-    }
-    checkField("app id", subject.appId, normalizeHash(appId));
-    checkField("sequence", subject.sequence, BigInt(sequence));
+    const range = await this.#verifier.verifyRangeProof((await this.#sendRequest(path)).body);
+    checkState(range.certificate, appId, sequence);
     if (range.offset !== offset || range.bytes.length !== length) {
       const message = `the proof has ${range.bytes.length} bytes at ${range.offset}, expected ${length} at ${offset}`;
       throw new VerificationError("invalid_range", message);
@@ -198,23 +213,21 @@ export class GatewayClient {
 
   /** The app's latest state, or undefined if it has none. */
   async getHead(appId: string): Promise<StateCertificate | undefined> {
-    try {
-      const { body } = await this.#sendRequest(`${buildAppPath(appId)}/head`);
-      return this.#verifyState(extractCertificate(body), appId);
-    } catch (error) {
-      if (error instanceof GatewayError && error.reason === "not_found") return undefined;
-      throw error;
-    }
+    const response = await this.#sendRequest(`${buildAppPath(appId)}/head`).catch(ignoreNotFound);
+    return response && this.#verifyState(extractCertificate(response.body), appId);
   }
 
   /** Yields every app in ascending order of id, with one request for each `pageSize` apps. */
   async *listApps(pageSize = 100): AsyncGenerator<App> {
     const query = new URLSearchParams({ limit: String(pageSize) });
     for (;;) {
-      const page = parseJsonBody((await this.#sendRequest(`/v1/apps?${query.toString()}`)).body);
-      if (!Array.isArray(page?.apps)) {
+      const { body } = await this.#sendRequest(`/v1/apps?${query.toString()}`);
+      const page: JsonPage = parseJsonObject(body);
+      if (!Array.isArray(page.apps)) {
         throw new VerificationError("malformed", "the response has no list of apps");
       }
+      const files = page.apps.flatMap(({ head }) => (head ? [head.certificate] : []));
+      const heads = (await this.#verifier.verifyBatch(files)).values();
       for (const { app_id: appId, quota, head, ...app } of page.apps) {
         yield {
           appId,
@@ -226,7 +239,7 @@ export class GatewayClient {
               }
             : undefined,
           isRevoked: app.is_revoked,
-          head: head ? this.#verifyState(head.certificate, appId) : undefined,
+          head: head ? checkState(requireValid(heads.next().value), appId) : undefined,
           hasPendingState: app.has_pending_state,
           certifiedBlobCount: app.certified_blob_count,
           certifiedBytes: app.certified_bytes,
@@ -239,52 +252,133 @@ export class GatewayClient {
 
   /** Yields the blocks that follow `after`, or all, up to the present head. Verifies each link. */
   async *replayBlocks(appId: string, after?: StateCertificate): AsyncGenerator<Block> {
-    const lastSequence = (await this.getHead(appId))?.subject.sequence ?? -1n;
+    const head = await this.getHead(appId);
+    if (!head) return;
+    const lastSequence = head.subject.sequence;
     let previous = after;
     while (getNextSequence(previous) <= lastSequence) {
-      const block = await this.getBlock(appId, getNextSequence(previous));
+      const firstSequence = getNextSequence(previous);
+      for await (const block of this.#streamBlocks(appId, previous, { lastSequence })) {
+        yield checkHead(block, head);
+        previous = block.certificate;
+      }
+      if (getNextSequence(previous) > firstSequence) continue;
+      // The stream has stopped at this block, so its own route gives the error.
+      const block = await this.getBlock(appId, firstSequence);
       verifyStateLink(previous, block.certificate);
+      yield checkHead(block, head);
       previous = block.certificate;
-      yield block;
     }
   }
 
-  #verifyState(file: string, appId: string, sequence?: number | bigint): StateCertificate {
-    const certificate = verifyStateCertificate(this.#options.network, file);
-    checkField("app id", certificate.subject.appId, normalizeHash(appId));
-    if (sequence !== undefined) {
-      checkField("sequence", certificate.subject.sequence, BigInt(sequence));
-    }
-    return certificate;
+  /** Like `replayBlocks`, and then waits for new blocks. It reconnects after retryable errors. */
+  followBlocks(
+    appId: string,
+    after?: StateCertificate,
+    options: FollowOptions = {},
+  ): AsyncGenerator<Block, never> {
+    const position = { previous: after };
+    return followWithRetries(() => this.#awaitBlocks(appId, position, options.signal), options);
   }
 
-  #sendRead(path: string, { waitMs = 0 }: ReadOptions) {
+  /** Yields the new states of several apps, or of all, from one connection. It reconnects like `followBlocks`. */
+  followStates(options: FollowStatesOptions = {}): AsyncGenerator<StateCertificate, never> {
+    const follower = new StateFollower(this.#transport, this.#verifier, options);
+    return followWithRetries(() => follower.readStates(), options);
+  }
+
+  /** Alternates between waiting for one block and streaming the rest. Returns if a wait expires. */
+  async *#awaitBlocks(
+    appId: string,
+    position: { previous: StateCertificate | undefined },
+    signal: AbortSignal | undefined,
+  ): AsyncGenerator<Block> {
+    for (;;) {
+      const sequence = getNextSequence(position.previous);
+      const first = await this.getBlock(appId, sequence, { waitMs: FOLLOW_WAIT_MS, signal }).catch(
+        ignoreNotFound,
+      );
+      if (!first) return;
+      verifyStateLink(position.previous, first.certificate);
+      position.previous = first.certificate;
+      yield first;
+      for await (const block of this.#streamBlocks(appId, position.previous, { signal })) {
+        position.previous = block.certificate;
+        yield block;
+      }
+    }
+  }
+
+  /** Yields the blocks of one response, which may end early. `lastSequence` defaults to the head's. */
+  async *#streamBlocks(
+    appId: string,
+    previous: StateCertificate | undefined,
+    { lastSequence, signal }: { lastSequence?: bigint; signal?: AbortSignal | undefined },
+  ): AsyncGenerator<Block> {
+    const query = new URLSearchParams({ from: String(getNextSequence(previous)) });
+    if (lastSequence !== undefined) query.set("to", String(lastSequence));
+    const path = `${buildAppPath(appId)}/blocks?${query.toString()}`;
+    const response = await this.#transport.openResponse(path, { isStream: true, signal });
+    try {
+      for (let hasMore = true; hasMore;) {
+        const batch = await readFrameBatch(response, this.network.maxStoredBlobBytes);
+        const results = await this.#verifier.verifyBatch(
+          batch.frames.map((frame) => frame.certificate),
+        );
+        for (const [index, { bytes }] of batch.frames.entries()) {
+          const certificate = checkState(requireValid(results[index]), appId);
+          verifyStateLink(previous, certificate);
+          verifyBlob(this.network, certificate.subject, bytes);
+          previous = certificate;
+          yield { certificate, bytes };
+          if (certificate.subject.sequence === lastSequence) return;
+        }
+        hasMore = batch.hasMore;
+      }
+    } finally {
+      response.close();
+    }
+  }
+
+  /** Encodes after the response, so that a refusal costs no time, and from a copy that cannot change. */
+  async #uploadBlob(path: string, appId: string, bytes: Uint8Array) {
+    const content = new Uint8Array(bytes);
+    const { body } = await this.#sendRequest(path, { content });
+    return { body, blobId: computeBlobId(this.network, appId, content) };
+  }
+
+  async #verifyState(file: string, appId: string, sequence?: number | bigint) {
+    return checkState(await this.#verifier.verifyCertificate(file), appId, sequence);
+  }
+
+  #getBlobLimit(): RequestOptions {
+    return { maxBodyBytes: this.network.maxStoredBlobBytes };
+  }
+
+  #sendRead(path: string, { waitMs = 0, ...options }: RequestOptions) {
     const wholeWaitMs = Math.ceil(waitMs);
     const query = wholeWaitMs > 0 ? `?wait=${wholeWaitMs}ms` : "";
-    return this.#sendRequest(path + query, { waitMs: Math.max(wholeWaitMs, 0) });
+    return this.#sendRequest(path + query, { ...options, waitMs: Math.max(wholeWaitMs, 0) });
   }
 
-  async #sendRequest(path: string, options: RequestOptions = {}) {
-    const { url, token, timeoutMs = DEFAULT_TIMEOUT_MS } = this.#options;
-    const { content, method = content === undefined ? "GET" : "PUT", waitMs = 0 } = options;
-    const isWrite = method !== "GET";
-    const request = new Request(url.replace(/\/$/, "") + path, {
-      method,
-      headers: isWrite && token ? { authorization: `Bearer ${token}` } : {},
-      body: content as BodyInit | undefined,
-    });
-    let response: Response, body: Uint8Array;
-    try {
-      response = await fetch(request, { signal: AbortSignal.timeout(timeoutMs + waitMs) });
-      body = new Uint8Array(await response.arrayBuffer());
-    } catch (cause) {
-      throw new GatewayError(undefined, "unreachable", `no response from ${url}`, { cause });
-    }
-    if (response.status === 200) return { headers: response.headers, body };
-    const { reason = "unexpected_response", message = `status ${response.status}` } =
-      parseJsonBody(body)?.error ?? {};
-    throw new GatewayError(response.status, reason, message);
+  #sendRequest(path: string, options?: RequestOptions) {
+    return this.#transport.sendRequest(path, options);
   }
+}
+
+/** With the links, this makes `head` confirm every earlier block, whatever its epoch. */
+function checkHead(block: Block, head: StateCertificate): Block {
+  const { subject, subjectHash } = block.certificate;
+  if (subject.sequence === head.subject.sequence && subjectHash !== head.subjectHash) {
+    const message = `state ${subject.sequence} is ${subjectHash}, and the head is ${head.subjectHash}`;
+    throw new VerificationError("broken_link", message);
+  }
+  return block;
+}
+
+function ignoreNotFound(error: unknown): undefined {
+  if (!(error instanceof GatewayError && error.reason === "not_found")) throw error;
+  return undefined;
 }
 
 function formatPrecondition(separator: string, { previousStateRoot }: WriteOptions): string {
@@ -294,13 +388,6 @@ function formatPrecondition(separator: string, { previousStateRoot }: WriteOptio
 
 function buildAppPath(appId: string): string {
   return `/v1/apps/${normalizeHash(appId)}`;
-}
-
-interface RequestOptions {
-  content?: Uint8Array | string;
-  /** By default GET, or PUT if there is `content`. */
-  method?: "GET" | "PUT" | "POST";
-  waitMs?: number;
 }
 
 interface JsonApp {
@@ -314,35 +401,7 @@ interface JsonApp {
   certified_bytes: number;
 }
 
-interface JsonBody {
+interface JsonPage {
   apps?: JsonApp[];
   next_after?: string | null;
-  next_sequence?: unknown;
-  certificate?: unknown;
-  error?: { reason?: string; message?: string };
-}
-
-/** Null for a body that is not JSON, such as a proxy's error page. */
-function parseJsonBody(body: Uint8Array): JsonBody | null {
-  try {
-    return JSON.parse(new TextDecoder().decode(body)) as JsonBody | null;
-  } catch {
-    return null;
-  }
-}
-
-function extractCertificate(body: Uint8Array): string {
-  const certificate = parseJsonBody(body)?.certificate;
-  if (typeof certificate !== "string")
-    throw new VerificationError("malformed", "the response has no certificate");
-  return certificate;
-}
-
-function checkField<T extends string | bigint>(name: string, actual: T, expected: T): void {
-  if (actual !== expected) {
-    throw new VerificationError(
-      "wrong_subject",
-      `the certificate has ${name} ${actual}, expected ${expected}`,
-    );
-  }
 }

@@ -10,12 +10,13 @@ import { setTimeout } from "node:timers/promises";
 import { GatewayClient, VerificationError, verifyStateLink, type App } from "../src/index.js";
 import { LocalNetwork } from "../src/testing.js";
 
-const localNetwork = await LocalNetwork.start(4, 5);
+const localNetwork = await LocalNetwork.start(4, 6);
 after(() => localNetwork.stop());
 const network = await localNetwork.readNetwork();
 const { url, appIds } = await localNetwork.startGateway();
 const [chainApp = "", impersonatedApp = "", emptyApp = "", awaitedApp = "", sharedApp = ""] =
   appIds;
+const followedApp = appIds[5] ?? "";
 const client = new GatewayClient({ url, network });
 const createRoot = (byte: string) => byte.repeat(32);
 
@@ -34,6 +35,7 @@ test("posts in one and in two steps, and replays the linked chain", async () => 
   assert.deepEqual((await client.getHead(chainApp))?.subject, second.subject);
   assert.deepEqual((await client.getState(chainApp, 0n)).subject, first.subject);
   assert.deepEqual(await client.getBlob(first.subject.blobId), firstBytes);
+  assert.deepEqual(await client.getBlob(first.subject), firstBytes);
   const replayed = [];
   for await (const { bytes } of client.replayBlocks(chainApp)) replayed.push(bytes);
   assert.deepEqual(replayed, [firstBytes, secondBytes]);
@@ -115,5 +117,44 @@ test("rejects a valid certificate that answers another request", async (context)
   await assert.rejects(deceived.getState(impersonatedApp, 1), /has sequence 0, expected 1/);
   await assert.rejects(deceived.getHead(emptyApp), /has app id/);
   await assert.rejects(deceived.postBlock(impersonatedApp, 0, bytes, createRoot("02")), /root/);
+  const otherBytes = randomBytes(10);
+  await assert.rejects(
+    deceived.postBlock(impersonatedApp, 0, otherBytes, createRoot("01")),
+    /blob id/,
+  );
+  await assert.rejects(deceived.postBlob(impersonatedApp, otherBytes), /blob id/);
+  await assert.rejects(deceived.getBlob(state.subject), { reason: "wrong_blob_id" });
   await assert.rejects(deceived.getBlock(impersonatedApp, 0), VerificationError);
+});
+
+test("follows an app's blocks and states across a restart of the gateway", async () => {
+  const gateway = await localNetwork.startGateway();
+  const follower = new GatewayClient({ url: gateway.url, network });
+  const post = (sequence: number) =>
+    client.postBlock(followedApp, sequence, Uint8Array.of(sequence), createRoot("01"));
+  const first = await post(0);
+  const blocks = follower.followBlocks(followedApp, first);
+  const streams = [
+    follower.followStates({ apps: [first, emptyApp] }),
+    follower.followStates({ sinceMs: Number(first.timestampMs) - 1 }),
+  ];
+  const expectState = async (sequence: number) => {
+    const { value: block } = await blocks.next();
+    assert.deepEqual(block.bytes, Uint8Array.of(sequence));
+    for (const [index, stream] of streams.entries()) {
+      let { subject } = (await stream.next()).value;
+      while (index === 1 && (subject.appId !== followedApp || subject.sequence === 0n)) {
+        ({ subject } = (await stream.next()).value);
+      }
+      assert.deepEqual(subject, block.certificate.subject);
+    }
+  };
+  await Promise.all([expectState(1), post(1)]);
+  await gateway.stop("SIGKILL");
+  await post(2);
+  await post(3);
+  await localNetwork.startGateway(Number(new URL(gateway.url).port));
+  await expectState(2);
+  await expectState(3);
+  for (const stream of [blocks, ...streams]) await stream.return(undefined as never);
 });

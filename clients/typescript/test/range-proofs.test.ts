@@ -1,58 +1,20 @@
-/** Range proofs: the golden vectors, and fresh proofs from a live network. */
+/** Range proofs from a live network. */
 
 import assert from "node:assert/strict";
 import { randomBytes, randomInt } from "node:crypto";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
-import { blake3 } from "@noble/hashes/blake3.js";
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { ByteReader, encodeU64 } from "../src/encoding.js";
-import { GatewayClient, parseNetwork, verifyCertificate, verifyRangeProof } from "../src/index.js";
-import { readOpening, verifyOpening } from "../src/range-proof.js";
+import { GatewayClient } from "../src/index.js";
 import { LocalNetwork } from "../src/testing.js";
-
-interface RangeVectors {
-  openings: (Record<"name" | "blob_id" | "opening", string> &
-    Record<"n" | "size" | "offset" | "length", number>)[];
-  proofs: Record<"name" | "artifact" | "expected", string>[];
-  proven_offset: number;
-  proven_bytes: string;
-}
-
-const readVectors = (name: string): unknown =>
-  JSON.parse(readFileSync(new URL(`../../../../tests/vectors/${name}`, import.meta.url), "utf8"));
-const vectors = readVectors("range-proofs.json") as RangeVectors;
-const { network_toml: toml } = readVectors("certificates.json") as { network_toml: string };
-const vectorNetwork = parseNetwork(toml);
-
-for (const { name, n, size, offset, length, ...vector } of vectors.openings) {
-  test(`opening ${name} gives the blob's bytes`, () => {
-    const blob = blake3(encodeU64(BigInt(size)), { dkLen: size });
-    const opening = readOpening(new ByteReader(hexToBytes(vector.opening)));
-    const expected = blob.slice(offset, offset + length);
-    assert.deepEqual(verifyOpening(n, vector.blob_id, opening), expected);
-  });
-}
-
-for (const { name, artifact, expected } of vectors.proofs) {
-  test(`range proof ${name} is ${expected}`, () => {
-    if (expected !== "valid") {
-      assert.throws(() => verifyRangeProof(vectorNetwork, artifact), { reason: expected });
-      return;
-    }
-    const { certificate, offset, bytes } = verifyRangeProof(vectorNetwork, artifact);
-    assert.deepEqual([offset, bytesToHex(bytes)], [vectors.proven_offset, vectors.proven_bytes]);
-    assert.deepEqual(verifyCertificate(vectorNetwork, certificate.bytes), certificate);
-  });
-}
+import * as reference from "./reference/index.js";
 
 test("verifies a gateway's range proofs, and rejects one for another request", async (context) => {
   const localNetwork = await LocalNetwork.start(7, 1);
   context.after(() => localNetwork.stop());
   const network = await localNetwork.readNetwork();
+  const referenceNetwork = reference.parseNetwork(network.toml);
   const { url, appIds } = await localNetwork.startGateway();
   const [appId = ""] = appIds;
   const client = new GatewayClient({ url, network });
@@ -65,8 +27,9 @@ test("verifies a gateway's range proofs, and rejects one for another request", a
       [0, size],
       [randomOffset, 1 + randomInt(size - randomOffset)],
     ] as const) {
-      const { bytes } = await client.getRangeProof(appId, sequence, offset, length);
+      const { bytes, proof } = await client.getRangeProof(appId, sequence, offset, length);
       assert.deepEqual(bytes, block.slice(offset, offset + length), `${length} at ${offset}`);
+      assert.deepEqual(reference.verifyRangeProof(referenceNetwork, proof).bytes, bytes);
     }
   }
   await assert.rejects(client.getRangeProof(appId, 0, 100, 1), { status: 416 });

@@ -1,18 +1,16 @@
-/** The gateway's status page, in Chromium. `CHROMIUM_BINARY` overrides the one on `PATH`. */
+/** The gateway's status page, in Chromium. */
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { after, afterEach, test } from "node:test";
-import { chromium, type BrowserContextOptions, type Page } from "playwright-core";
+import type { BrowserContextOptions, Page } from "playwright-core";
 import { GatewayClient } from "../src/index.js";
 import { LocalNetwork } from "../src/testing.js";
+import { launchBrowser } from "./browser.js";
 
 const MARKUP = `<img src=x onerror="document.title='injected'"><b>bold</b>`;
 
-const browser = await chromium.launch({
-  executablePath:
-    process.env.CHROMIUM_BINARY ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-});
+const browser = await launchBrowser();
 const localNetwork = await LocalNetwork.start(4, 1);
 after(() => Promise.all([browser.close(), localNetwork.stop()]));
 const gateway = await localNetwork.startGateway();

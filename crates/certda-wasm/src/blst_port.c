@@ -27,13 +27,21 @@
 #define mul_mont_384x portable_mul_mont_384x
 #define add_mod_384 portable_add_mod_384
 #define sub_mod_384 portable_sub_mod_384
+#define mul_by_3_mod_384 portable_mul_by_3_mod_384
+#define lshift_mod_384 portable_lshift_mod_384
 #include "no_asm.h"
+#undef mul_by_3_mod_384
+#undef lshift_mod_384
 #undef mul_mont_384
 #undef sqr_mont_384
 #undef sqr_n_mul_mont_383
 #undef mul_mont_384x
 #undef add_mod_384
 #undef sub_mod_384
+
+/* Selects the versions in vect.c, which consist of additions. */
+#define mul_by_3_mod_384 mul_by_3_mod_384
+#define lshift_mod_384 lshift_mod_384
 
 /* Otherwise vect.c would include no_asm.h again. */
 #undef __BLST_NO_ASM__

@@ -48,7 +48,7 @@ unsafe extern "C" fn sqr_n_mul_mont_383(
     b: Input,
 ) {
     // SAFETY: see the module comment.
-    unsafe { (*output).0 = field::multiply(field::square_repeatedly((*a).0, count), (*b).0) }
+    unsafe { (*output).0 = field::square_and_multiply((*a).0, count, (*b).0) }
 }
 
 #[unsafe(no_mangle)]

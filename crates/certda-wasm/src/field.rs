@@ -49,19 +49,25 @@ macro_rules! unroll {
 pub fn add(a: Element, b: Element) -> Element {
     let sum = add_words(a, b);
     // The top word of `a` is far below 2^64, so that of the sum falls exactly if the sum wraps.
-    match sum[5] < b[5] {
-        true => subtract_words(sum, MODULUS).0,
-        false => subtract_modulus_once(sum),
+    let has_wrapped = sum[5] < b[5];
+    if sum[5] == MODULUS[5] && !has_wrapped {
+        return subtract_modulus_once(sum);
     }
+    subtract_words(sum, select_modulus(has_wrapped | (sum[5] > MODULUS[5]))).0
 }
 
 /// `a` and `b` must be reduced.
 #[inline(always)]
 pub fn subtract(a: Element, b: Element) -> Element {
-    match subtract_words(a, b) {
-        (difference, false) => difference,
-        (difference, true) => add_words(difference, MODULUS),
-    }
+    let (difference, has_wrapped) = subtract_words(a, b);
+    add_words(difference, select_modulus(has_wrapped))
+}
+
+/// The modulus or zero. A branch would be mispredicted for half of all sums.
+#[inline(always)]
+fn select_modulus(is_selected: bool) -> Element {
+    let mask = u64::from(is_selected).wrapping_neg();
+    MODULUS.map(|word| word & mask)
 }
 
 /// One of `a` and `b` must be reduced.
@@ -76,8 +82,16 @@ pub fn square(a: Element) -> Element {
     finish_product(square_limbs(split_factor(a)))
 }
 
-pub fn square_repeatedly(a: Element, count: usize) -> Element {
-    (0..count).fold(a, |power, _| square(power))
+/// `a^(2^count) * b`, without leaving the limbs. `a` and `b` must be reduced.
+#[inline(always)]
+pub fn square_and_multiply(a: Element, count: usize, b: Element) -> Element {
+    // The power keeps its factor of 64, since `(64x)^2 / 2^390` is `64 * x^2 / 2^384`. It stays below
+    // `64 * MODULUS`.
+    let mut power = split_limbs(a, 2 * FACTOR_SHIFT);
+    for _ in 0..count {
+        power = reduce_product(square_limbs(power));
+    }
+    finish_product(multiply_limbs(power, split_limbs(b, 0)))
 }
 
 /// The product in the quadratic extension, with two reductions. The components must be reduced.
@@ -204,9 +218,15 @@ fn square_limbs(a: Limbs) -> WideLimbs {
     product
 }
 
-/// Montgomery's reduction. `product` must be below `MODULUS * 2^390`.
+/// `product` must be below `MODULUS * 2^390`.
 #[inline(always)]
 fn finish_product(product: WideLimbs) -> Element {
+    subtract_modulus_once(join_limbs(reduce_product(product)))
+}
+
+/// Montgomery's reduction. The result is below `product / 2^390 + MODULUS`.
+#[inline(always)]
+fn reduce_product(product: WideLimbs) -> Limbs {
     let (mut quotient, mut result, mut sum) = ([0; LIMB_COUNT], [0; LIMB_COUNT], 0);
     unroll!(column < 2 * LIMB_COUNT, {
         let multiples = sum_column(&quotient, &MODULUS_LIMBS, column, column);
@@ -218,7 +238,7 @@ fn finish_product(product: WideLimbs) -> Element {
         // The upper half overwrites the lower one, which is zero.
         result[column % LIMB_COUNT] = sum & LIMB_MASK;
     });
-    subtract_modulus_once(join_limbs(result))
+    result
 }
 
 #[cfg(test)]
@@ -265,8 +285,9 @@ mod tests {
         for &a in &elements {
             let expected_square = compute_expected(blst::blst_fp_mul, a, a);
             assert_eq!(square(a), expected_square);
-            assert_eq!(square_repeatedly(a, 2), square(expected_square));
+            let eighth_power = square(square(expected_square));
             for &b in &elements {
+                assert_eq!(square_and_multiply(a, 3, b), multiply(eighth_power, b));
                 assert_eq!(add(a, b), compute_expected(blst::blst_fp_add, a, b));
                 assert_eq!(subtract(a, b), compute_expected(blst::blst_fp_sub, a, b));
                 assert_eq!(multiply(a, b), compute_expected(blst::blst_fp_mul, a, b));

@@ -5,31 +5,12 @@ import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/
 
 export const HASH_LENGTH = 32;
 
-export type VerificationReason =
-  | "malformed"
-  | "truncated"
-  | "wrong_magic"
-  | "unsupported_version"
-  | "wrong_network"
-  | "bitmap_length"
-  | "unknown_signer"
-  | "too_few_signers"
-  | "invalid_point"
-  | "invalid_signature"
-  | "broken_link"
-  | "wrong_subject"
-  | "invalid_network"
-  | "wrong_blob_id"
-  | "invalid_range"
-  | "wrong_data_length"
-  | "wrong_root";
-
-/** Input that is malformed, or that does not prove what it should. */
+/** `reason` is one of the names that the vectors have in `expected`. */
 export class VerificationError extends Error {
   override readonly name = "VerificationError";
 
   constructor(
-    readonly reason: VerificationReason,
+    readonly reason: string,
     message: string,
   ) {
     super(`${reason}: ${message}`);
@@ -70,11 +51,6 @@ export function parseHex(text: string, expectedLength?: number): Uint8Array {
   return hexToBytes(digits);
 }
 
-/** The form in which this package returns ids and roots: lower-case hex without a prefix. */
-export function normalizeHash(text: string): string {
-  return bytesToHex(parseHex(text, HASH_LENGTH));
-}
-
 export class ByteReader {
   offset = 0;
 
@@ -96,12 +72,28 @@ export class ByteReader {
     return this.#readView(1).getUint8(0);
   }
 
+  readU16(): number {
+    return this.#readView(2).getUint16(0, true);
+  }
+
   readU32(): number {
     return this.#readView(4).getUint32(0, true);
   }
 
   readU64(): bigint {
     return this.#readView(8).getBigUint64(0, true);
+  }
+
+  readList<T>(readItem: () => T): T[] {
+    const items = [];
+    for (let count = this.readU32(); count > 0; count--) items.push(readItem());
+    return items;
+  }
+
+  readOption<T>(readItem: () => T): T | undefined {
+    const tag = this.readU8();
+    if (tag > 1) throw new VerificationError("malformed", `an option has the tag ${tag}`);
+    return tag === 1 ? readItem() : undefined;
   }
 
   checkEnd(): void {

@@ -4,8 +4,8 @@ import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { equalBytes } from "@noble/curves/utils.js";
 import { VerificationError } from "./encoding.js";
 
-const VOTE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
-const POSSESSION_TAG = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+export const VOTE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+export const POSSESSION_TAG = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const { G1, G2, shortSignatures } = bls12_381;
 
 export const SIGNATURE_LENGTH = 48;

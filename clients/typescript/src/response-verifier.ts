@@ -1,0 +1,140 @@
+/** Verifies a gateway's certificates, and follows the amendments that they need. */
+
+import {
+  isOldCertificate,
+  requireState,
+  verifyCertificates,
+  type Certificate,
+  type StateCertificate,
+} from "./certificate.js";
+import { VerificationError } from "./errors.js";
+import { normalizeHash } from "./hex.js";
+import { applyAmendments, type Network } from "./network.js";
+import { verifyRangeProof, type ProvenRange } from "./range-proof.js";
+import { parseJsonObject, type Transport } from "./transport.js";
+
+export interface VerifierOptions {
+  /** Of any epoch. The client verifies the later amendments when it needs them. */
+  network: Network;
+  /** Called before the client uses a later epoch. Store `network.toml` for the next start. */
+  onAmendment?: (network: Network) => void | Promise<void>;
+  /**
+   * Fail with `old_epoch` for a certificate of an epoch before the previous one. Otherwise the client
+   * relies on the gateway to confirm such a certificate with the current validators.
+   */
+  rejectOldCertificates?: boolean;
+}
+
+export class ResponseVerifier {
+  readonly #transport: Transport;
+  readonly #options: VerifierOptions;
+  #network: Network;
+  /** The last update. They run in turn, so `#network` has one writer and never goes back. */
+  #lastUpdate: Promise<unknown> = Promise.resolve();
+
+  constructor(transport: Transport, options: VerifierOptions) {
+    this.#transport = transport;
+    this.#options = options;
+    this.#network = options.network;
+  }
+
+  get network(): Network {
+    return this.#network;
+  }
+
+  /** Fetches amendments until the gateway has no more. */
+  async updateNetwork(): Promise<Network> {
+    while (await this.#advanceEpoch(this.#network));
+    return this.#network;
+  }
+
+  /** Returns the certificate or the error of each file. */
+  async verifyBatch(files: (Uint8Array | string)[]): Promise<(Certificate | VerificationError)[]> {
+    for (;;) {
+      const network = this.#network;
+      const results = verifyCertificates(network, files);
+      if (results.some(isUnknownEpoch) && (await this.#advanceEpoch(network))) continue;
+      return results.map((result) =>
+        result instanceof VerificationError ? result : (this.#findEpochError(result) ?? result),
+      );
+    }
+  }
+
+  async verifyCertificate(file: string): Promise<Certificate> {
+    return requireValid((await this.verifyBatch([file]))[0]);
+  }
+
+  async verifyRangeProof(file: Uint8Array): Promise<ProvenRange> {
+    for (;;) {
+      const network = this.#network;
+      try {
+        const range = verifyRangeProof(network, file);
+        requireValid(this.#findEpochError(range.certificate) ?? range.certificate);
+        return range;
+      } catch (error) {
+        if (!isUnknownEpoch(error) || !(await this.#advanceEpoch(network))) throw error;
+      }
+    }
+  }
+
+  #findEpochError(certificate: Certificate): VerificationError | undefined {
+    if (!this.#options.rejectOldCertificates || !isOldCertificate(this.#network, certificate)) {
+      return undefined;
+    }
+    const message = `the certificate is of epoch ${certificate.epoch}, and the network is in epoch ${this.#network.epoch}`;
+    return new VerificationError("old_epoch", message);
+  }
+
+  /** Fetches one page, unless another call has. Returns whether the epoch is now after `known`'s. */
+  async #advanceEpoch(known: Network): Promise<boolean> {
+    const update = this.#lastUpdate.then(async () => {
+      if (this.#network !== known) return;
+      const network = applyAmendments(known, await this.#fetchAmendments(known.epoch));
+      if (network.epoch === known.epoch) return;
+      await this.#options.onAmendment?.(network);
+      this.#network = network;
+    });
+    this.#lastUpdate = update.catch(() => undefined);
+    await update;
+    return this.#network !== known;
+  }
+
+  async #fetchAmendments(afterEpoch: number): Promise<string[]> {
+    const { body } = await this.#transport.sendRequest(`/v1/amendments?after_epoch=${afterEpoch}`);
+    const { amendments } = parseJsonObject(body);
+    if (!Array.isArray(amendments) || !amendments.every((item) => typeof item === "string")) {
+      throw new VerificationError("malformed", "the response has no list of amendments");
+    }
+    return amendments;
+  }
+}
+
+function isUnknownEpoch(error: unknown): boolean {
+  return error instanceof VerificationError && error.reason === "unknown_epoch";
+}
+
+/** Takes an element of the result of `verifyBatch`. */
+export function requireValid(result: Certificate | VerificationError | undefined): Certificate {
+  if (result === undefined) throw new Error("a batch has no result for one of its files");
+  if (result instanceof VerificationError) throw result;
+  return result;
+}
+
+/** Checks that `certificate` answers a request for a state of `appId`. */
+export function checkState(
+  certificate: Certificate,
+  appId: string,
+  sequence?: number | bigint,
+): StateCertificate {
+  const state = requireState(certificate);
+  checkField("app id", state.subject.appId, normalizeHash(appId));
+  if (sequence !== undefined) checkField("sequence", state.subject.sequence, BigInt(sequence));
+  return state;
+}
+
+export function checkField<T extends string | bigint>(name: string, actual: T, expected: T): void {
+  if (actual !== expected) {
+    const message = `the certificate has ${name} ${actual}, expected ${expected}`;
+    throw new VerificationError("wrong_subject", message);
+  }
+}

@@ -1,0 +1,229 @@
+/** Replay, following and amendments, against a gateway whose responses the test chooses. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type IncomingMessage } from "node:http";
+import type { AddressInfo } from "node:net";
+import { test, type TestContext } from "node:test";
+import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
+import {
+  GatewayClient,
+  parseNetwork,
+  verifyStateCertificate,
+  type ExpiredRange,
+  type GatewayOptions,
+} from "../src/index.js";
+import { encodeU32, encodeU64 } from "./reference/encoding.js";
+import { SyntheticNetwork, type SyntheticState } from "./synthetic-network.js";
+
+const APP_ID = "07".repeat(32);
+const synthetic = new SyntheticNetwork(4);
+const firstNetwork = synthetic.network;
+/** Two states in each of the epochs 0 to 2. */
+const chain: SyntheticState[] = [];
+for (let sequence = 0; sequence < 6; sequence++) {
+  if (sequence > 0 && sequence % 2 === 0) synthetic.replaceValidator(sequence / 2);
+  chain.push(synthetic.certifyState(APP_ID, chain.at(-1), Uint8Array.of(sequence)));
+}
+const getState = (sequence: number) => chain[sequence] ?? assert.fail(`no state ${sequence}`);
+const formatState = ({ certificate }: SyntheticState) =>
+  JSON.stringify({ certificate: bytesToHex(certificate) });
+const formatEvent = (state: SyntheticState) => `data: ${formatState(state)}\n\n`;
+
+function encodeFrame({ sequence, certificate, bytes }: SyntheticState): Uint8Array {
+  const lengths = [certificate.length, bytes.length].map(encodeU32);
+  return concatBytes(Uint8Array.of(0), encodeU64(BigInt(sequence)), ...lengths, certificate, bytes);
+}
+
+interface Scenario {
+  states?: SyntheticState[];
+  head?: SyntheticState;
+  amendments?: string[];
+  /** Cuts each response of the block stream after this many bytes. */
+  maxStreamBytes?: number;
+  /** The body of each connection to the event stream. */
+  getEvents?: (request: IncomingMessage) => string;
+}
+
+async function startGateway(
+  context: TestContext,
+  scenario: Scenario,
+  options: Partial<GatewayOptions> = {},
+) {
+  const { states = chain, head = getState(5), amendments = synthetic.amendments } = scenario;
+  const server = createServer((request, response) => {
+    const { pathname, searchParams } = new URL(request.url ?? "", "http://127.0.0.1");
+    const state = states[Number(pathname.split("/").at(-1))];
+    if (pathname === "/v1/amendments") {
+      const start = Number(searchParams.get("after_epoch"));
+      response.end(JSON.stringify({ amendments: amendments.slice(start, start + 1) }));
+    } else if (pathname === "/v1/events") {
+      response.end(scenario.getEvents?.(request));
+    } else if (pathname.endsWith("/head")) {
+      response.end(formatState(head));
+    } else if (pathname.endsWith("/blocks")) {
+      const frames = states.slice(Number(searchParams.get("from"))).map(encodeFrame);
+      response.end(concatBytes(...frames).subarray(0, scenario.maxStreamBytes));
+    } else if (state) {
+      response.setHeader("certda-certificate", bytesToHex(state.certificate)).end(state.bytes);
+    } else {
+      response.writeHead(410).end(JSON.stringify({ error: { reason: "expired" } }));
+    }
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close());
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  return new GatewayClient({ url, network: firstNetwork, ...options });
+}
+
+/** The sequences up to the end or the error, and then its reason. */
+async function collectSequences(
+  items: AsyncIterable<
+    { subject: { sequence: bigint } } | { certificate: { subject: { sequence: bigint } } }
+  >,
+) {
+  const results: (number | string)[] = [];
+  try {
+    for await (const item of items) {
+      results.push(Number(("certificate" in item ? item.certificate : item).subject.sequence));
+    }
+  } catch (error) {
+    results.push((error as { reason?: string }).reason ?? String(error));
+  }
+  return results;
+}
+
+test("replays across amendments from the network file of any epoch", async (context) => {
+  for (const { toml, epoch } of synthetic.networks) {
+    const storedFiles: string[] = [];
+    const onAmendment = ({ toml }: { toml: string }) => void storedFiles.push(toml);
+    const client = await startGateway(context, {}, { network: parseNetwork(toml), onAmendment });
+    const replays = [0, 1].map(() => collectSequences(client.replayBlocks(APP_ID)));
+    for (const sequences of await Promise.all(replays))
+      assert.deepEqual(sequences, [0, 1, 2, 3, 4, 5]);
+    assert.equal(client.network.amendmentHash, synthetic.network.amendmentHash);
+    assert.deepEqual(
+      storedFiles.map((text) => parseNetwork(text).epoch),
+      [1, 2].slice(epoch),
+    );
+  }
+});
+
+test("accepts no later epoch without its valid amendments", async (context) => {
+  const [first = "", second = ""] = synthetic.amendments;
+  for (const [amendments, reason] of [
+    [[first], "unknown_epoch"],
+    [[first, second.slice(0, -96) + first.slice(-96)], "invalid_amendment"],
+  ] as const) {
+    const client = await startGateway(context, { amendments: [...amendments] });
+    await assert.rejects(client.getHead(APP_ID), { reason });
+    assert.equal(client.network.epoch, 1);
+  }
+});
+
+test("accepts no second amendment for an epoch", async (context) => {
+  const rival = new SyntheticNetwork(4);
+  rival.replaceValidator(3);
+  const amendments = ["", ...rival.amendments];
+  const client = await startGateway(context, { amendments }, { network: synthetic.networks[1] });
+  await assert.rejects(client.updateNetwork(), { reason: "conflicting_amendment" });
+});
+
+test("a state that retired keys have forged fails a replay, and rejectOldCertificates", async (context) => {
+  const forged = synthetic.certifyState(APP_ID, getState(4), Uint8Array.of(99), 0);
+  const states = chain.with(5, forged);
+  const client = await startGateway(context, { states });
+  assert.deepEqual(await collectSequences(client.replayBlocks(APP_ID)), [
+    0,
+    1,
+    2,
+    3,
+    4,
+    "broken_link",
+  ]);
+  const options = { network: synthetic.network, rejectOldCertificates: true };
+  const strictClient = await startGateway(context, { states, head: forged }, options);
+  await assert.rejects(strictClient.getHead(APP_ID), { reason: "old_epoch" });
+  await assert.rejects(strictClient.getBlock(APP_ID, 1), { reason: "old_epoch" });
+  assert.equal((await strictClient.getBlock(APP_ID, 2)).certificate.epoch, 1);
+});
+
+test("a replay yields the blocks before a wrong one, and nothing of it", async (context) => {
+  const state = getState(3);
+  const certificate = concatBytes(
+    state.certificate.slice(0, -48),
+    getState(2).certificate.slice(-48),
+  );
+  for (const [replacement, reason] of [
+    [{ ...state, bytes: Uint8Array.of(99) }, "wrong_blob_id"],
+    [{ ...state, certificate }, "invalid_signature"],
+    [getState(4), "broken_link"],
+    [synthetic.certifyState("08".repeat(32), getState(2), state.bytes), "wrong_subject"],
+  ] as const) {
+    for (const maxStreamBytes of [undefined, 0]) {
+      const client = await startGateway(context, {
+        states: chain.with(3, replacement),
+        maxStreamBytes,
+      });
+      // The route of one block also checks the sequence of the request.
+      const expected = maxStreamBytes === 0 && reason === "broken_link" ? "wrong_subject" : reason;
+      assert.deepEqual(await collectSequences(client.replayBlocks(APP_ID)), [0, 1, 2, expected]);
+      assert.deepEqual(await collectSequences(client.followBlocks(APP_ID)), [0, 1, 2, expected]);
+    }
+  }
+});
+
+test("a replay resumes a truncated stream, and reports why it cannot reach the head", async (context) => {
+  const client = await startGateway(context, { states: chain.slice(0, 5), maxStreamBytes: 600 });
+  assert.deepEqual(await collectSequences(client.replayBlocks(APP_ID)), [0, 1, 2, 3, 4, "expired"]);
+});
+
+test("a follower resumes at the last event id, drops repeats and detects a gap", async (context) => {
+  const bodies: Record<string, string> = {
+    start: `id: a\n\n: comment\n\n${formatEvent(getState(0))}${formatEvent(getState(1))}data: {`,
+    a: [0, 1, 2].map(getState).map(formatEvent).join("") + "id: b\n\n",
+    b: [3, 5].map(getState).map(formatEvent).join(""),
+  };
+  const client = await startGateway(context, {
+    getEvents: ({ headers }) => bodies[String(headers["last-event-id"] ?? "start")] ?? "",
+  });
+  assert.deepEqual(await collectSequences(client.followStates()), [0, 1, 2, 3, "broken_link"]);
+  const apps = ["08".repeat(32)];
+  assert.deepEqual(await collectSequences(client.followStates({ apps })), ["wrong_subject"]);
+  const rival = synthetic.certifyState(APP_ID, undefined, Uint8Array.of(99));
+  const start = verifyStateCertificate(synthetic.network, rival.certificate);
+  assert.deepEqual(await collectSequences(client.followStates({ apps: [start] })), ["broken_link"]);
+});
+
+test("a follower skips expired states only with onExpired, and ends at its signal", async (context) => {
+  const range = JSON.stringify({ app_id: APP_ID, first_sequence: 0, last_sequence: 3 });
+  const getEvents = () => `event: expired\ndata: ${range}\n\n${formatEvent(getState(4))}`;
+  const client = await startGateway(context, { getEvents });
+  const apps = [{ appId: APP_ID, fromSequence: 0 }];
+  assert.deepEqual(await collectSequences(client.followStates({ apps })), ["expired"]);
+
+  const [ranges, controller] = [[] as ExpiredRange[], new AbortController()];
+  const onExpired = (range: ExpiredRange) => ranges.push(range);
+  const states = client.followStates({ apps, onExpired, signal: controller.signal });
+  assert.equal((await states.next()).value.subject.sequence, 4n);
+  assert.deepEqual(ranges, [{ appId: APP_ID, firstSequence: 0n, lastSequence: 3n }]);
+  const next = states.next();
+  controller.abort();
+  await assert.rejects(next, { name: "AbortError" });
+});
+
+test("a response that stalls or exceeds its limit fails", async (context) => {
+  const server = createServer(({ url }, response) => {
+    if (url?.endsWith("/head")) response.write("{");
+    else response.end(new Uint8Array(17 << 20));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close());
+  const options = {
+    url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
+    network: firstNetwork,
+  };
+  const timeout = { reason: "unreachable", isRetryable: true, message: /within 100 ms/ };
+  await assert.rejects(new GatewayClient({ ...options, timeoutMs: 100 }).getHead(APP_ID), timeout);
+  await assert.rejects(new GatewayClient(options).getState(APP_ID, 0), /exceeds 16777216 bytes/);
+});
