@@ -20,7 +20,7 @@ and not built, unless a number is given.
 | A failure suspends a validator for 250 ms, doubling up to 16 s; then one request probes it | A latency score alone never retries a validator that returns, and never notices a fast liar |
 | Separate rankings for fragments and certificates | Otherwise serving certificates restores a validator that withholds fragments |
 | A page of apps ends after 512 verified apps; a page of keys after 512 that `f + 1` report | If it ended where the shortest answer ends, a liar's full pages of tiny ids would make the listing endless |
-| A replay that follows an app probes one validator every 200 ms, and a quorum every 10 s | Proving absence takes 100 requests. For 300 apps at that interval it would be 150,000 a second |
+| A replay that follows an app [subscribes](streams.md), and asks a quorum only every 10 s | Proving absence takes 100 requests. For 300 apps every 200 ms it would be 150,000 a second |
 
 `get_head` cannot tell a certificate that only its writer holds from a proposal that will never be
 certified: both are a lock. Answering `Pending` would make the head of an app that split its votes

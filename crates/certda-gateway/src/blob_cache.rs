@@ -14,8 +14,8 @@ const MAX_AGE: Duration = Duration::from_secs(60);
 /// How long a read waits for an earlier one of the same blob before it runs beside it.
 const MAX_SHARED_READ_WAIT: Duration = Duration::from_secs(5);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-/// Charged to each blob for its bookkeeping.
-const ENTRY_BYTES: u64 = 512;
+/// Charged to each blob for its bookkeeping, and for the padding of its fragments.
+const ENTRY_BYTES: u64 = 8 << 10;
 
 pub struct BlobCache {
     capacity_bytes: u64,
@@ -38,8 +38,9 @@ struct Entry {
     used_at: Instant,
 }
 
+/// The codec rounds a buffer up by at most a quarter.
 fn compute_charge(bytes: &Bytes) -> u64 {
-    bytes.len() as u64 + ENTRY_BYTES
+    (bytes.len() + bytes.len() / 4) as u64 + ENTRY_BYTES
 }
 
 impl State {
@@ -170,8 +171,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_cache_keeps_to_its_capacity_and_to_both_ages() {
-        let cache = BlobCache::new(2 * (1000 + ENTRY_BYTES));
-        for (index, size) in [(0, 1000), (1, 1000), (2, 1000), (3, 10_000)] {
+        let cache = BlobCache::new(2 * (1250 + ENTRY_BYTES));
+        for (index, size) in [(0, 1000), (1, 1000), (2, 1000), (3, 100_000)] {
             cache.insert_blob(BlobId([index; 32]), vec![0; size].into());
         }
         let list_cached = || [0, 1, 2, 3].map(|index| is_cached(&cache, index));

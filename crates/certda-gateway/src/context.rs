@@ -35,6 +35,8 @@ const WRITE_QUEUE_TIMEOUT_FACTOR: u32 = 3;
 const CONNECTIONS_PER_STATE_WAIT: usize = 4;
 /// `max_connections` divided by this are left to other requests by event streams and those reads.
 const CONNECTIONS_PER_RESERVED_ONE: usize = 4;
+/// The memory of one connection covers a follower of this many apps. One of more counts as several.
+const APPS_PER_CONNECTION: usize = 20;
 /// Each holds a page of apps from every validator, and verifies their heads.
 const MAX_APP_LISTING_COUNT: usize = 2;
 
@@ -242,11 +244,12 @@ impl GatewayContext {
                 self.limits.max_connections
             ))
         })?;
-        Ok((permit, self.reserve_follower()?))
+        Ok((permit, self.reserve_follower(1)?))
     }
 
-    pub fn reserve_follower(&self) -> Result<OwnedSemaphorePermit, ApiError> {
-        self.followers.clone().try_acquire_owned().map_err(|_| {
+    pub fn reserve_follower(&self, app_count: usize) -> Result<OwnedSemaphorePermit, ApiError> {
+        let count = u32::try_from(app_count.div_ceil(APPS_PER_CONNECTION)).unwrap_or(u32::MAX);
+        (self.followers.clone().try_acquire_many_owned(count)).map_err(|_| {
             Reason::Overloaded.with_message(format!(
                 "event streams and waiting reads already have all but one in {CONNECTIONS_PER_RESERVED_ONE} of the {} connections; retry later",
                 self.limits.max_connections

@@ -4,6 +4,7 @@ use super::schemas::describe_state_certificate;
 use super::{ApiQuery, SharedContext};
 use crate::context::GatewayContext;
 use crate::error::{ApiError, ErrorBody, Reason};
+use crate::read_budget::READ_QUEUE_TIMEOUT;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Query, State};
@@ -182,7 +183,14 @@ async fn start_events(
                     None => (watch.get_end_sequence().await).map(|end| (app_id, end)),
                 }
             });
-            let starts = try_join_all(starts).await?;
+            // A lookup has this timeout too, but first waits for those of other apps.
+            let lookup_timeout = context.client.timeout + READ_QUEUE_TIMEOUT;
+            let starts = timeout(lookup_timeout, try_join_all(starts)).await;
+            let starts = starts.map_err(|_| {
+                Reason::Overloaded.with_message(format!(
+                    "the apps' heads were not looked up within {lookup_timeout:?}; retry later"
+                ))
+            })??;
             let events = reader.follow_states(starts.iter().copied());
             Ok((Cursor::Apps(starts), events))
         }
@@ -218,7 +226,10 @@ pub async fn stream_events(
     let last_event_id =
         (headers.get("last-event-id")).map(|id| String::from_utf8_lossy(id.as_bytes()));
     let cursor = parse_event_cursor(&parameters, last_event_id.as_deref())?;
-    let permit = context.reserve_follower()?;
+    let permit = context.reserve_follower(match &cursor {
+        Cursor::Apps(apps) => apps.len(),
+        Cursor::AllApps { .. } => 1,
+    })?;
     let (mut cursor, events) = start_events(&context, cursor).await?;
     let mut opening = format!("retry: {RECONNECTION_DELAY_MS}\n").into_bytes();
     let opening = cursor.write_id(&mut opening).map(|()| opening);

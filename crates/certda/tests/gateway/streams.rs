@@ -96,6 +96,13 @@ async fn events_continue_without_a_gap_on_another_gateway_and_across_validator_r
     for query in queries {
         streams.push(EventStream::open(&first, query, "").await);
     }
+    let many_apps = String::from_iter((0..21).map(|index| format!("&app_id={index:064x}")));
+    expect_error(
+        first.get(&format!("/v1/events?{many_apps}")),
+        429,
+        "overloaded",
+    )
+    .await;
     let _third = EventStream::open(&first, "", "").await;
     expect_error(first.get("/v1/events"), 429, "overloaded").await;
     expect_error(first.get("/v1/events?app=1"), 400, "invalid_request").await;
