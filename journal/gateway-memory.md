@@ -77,6 +77,7 @@ The gateway derives `--max-buffered` from `--max-memory`, and prints both at its
 | Send queues | For each validator, 16 MiB or four fragments of a largest blob, and 256 KiB for the connection of the reads |
 | Writes and blob reads | Four times their budgets, for the encoding or the re-encoding that verifies a read |
 | Lookups | 256 KiB each |
+| Recently read blobs | Half of `--max-buffered` |
 
 With the defaults, `--max-buffered` is 352 MiB for 4 validators and 200 MiB for 100. A total that cannot hold one largest blob in each
 budget is refused, and the message names the minimum. If that minimum is above 4 GiB, it is the default. The kernel's socket
