@@ -45,8 +45,7 @@ A position in one validator's log would not survive that validator, nor show wha
 So each answer has `resolved_until`: the age of the validator's oldest unresolved vote, plus the vote window. Any q validators include a correct voter of each certificate,
 so the q-th highest value is a time before which every certified state has been reported. That time is the event id. A state with an earlier timestamp has been
 delivered with all its ancestors, so the search for the first state to send is correct although timestamps need not ascend.
-The cost is a repetition of about a minute. A vote that stays unresolved at more than f validators holds the id back, which repeats more and omits nothing.
-An undecided vote (S11) counts as resolved. Its state can be missed by a resumed stream until the app's next one, and the sequence then shows the gap.
+The cost is a repetition of about a minute. A vote that stays unresolved or undecided (S11) at more than f validators holds the id back, which repeats more and omits nothing.
 
 ## In the gateway
 
