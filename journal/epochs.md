@@ -90,7 +90,7 @@ Consequences:
 
 ## Revocation, delegation and retention
 
-V1, V8 and the claims of V2 without their timestamps are modelled, and the rest is not. A key is *ended* by a revocation (V3), by a discarded grant (V4) or by a later delegation (V5).
+V1, V8, the claims of V2 without their timestamps, and [V5's takeover](writer-keys.md#the-model) are modelled, and the rest is not. A key is *ended* by a revocation (V3), by a discarded grant (V4) or by a later delegation (V5).
 
 | | Rule |
 |---|---|
@@ -116,8 +116,6 @@ Every signed message starts with its domain and the network id.
 |---|---|---|
 | Approval | The draft and a vote. Its signer is the validator that was asked | `"certda/v1/approval"`, the signing `epoch`, `attempt`, `amendment_hash`. No timestamp: approvals may be days apart |
 | Prepare certificate | A certificate whose subject is `amendment_hash`, and whose timestamp is `attempt` | The same |
-| An app's signatures (not built) | A proposal and a round gain an optional delegation. An intent and a mark have their round's | In a proposal, the constant 0 becomes the delegation's serial number. The signed fields of a delegated round end with it, inside an intent and a mark too |
-| Delegation (not built) | `app_id`, `serial_number` (at least 1), `writer_key` | All three, by the app's key |
 
 | Request | From | Answer |
 |---|---|---|
@@ -329,6 +327,6 @@ Until then every `SharedNetwork` stays in the epoch of its network file, and val
 | 3d. Clients: H4 to H6, H8, H9 | Built. [following-epochs.md](following-epochs.md) has its choices, and where it differs from these rules |
 | 3e. Other verifiers | Implement `amendments.json` in `contracts/` and `checks/promises`, which read only epoch 0. [The TypeScript client](typescript-client.md#old-certificates) has it. `calldata committee` prints epoch 0 |
 | 4. Retention: V7 | Remove `AgreementError::RetentionChange`. `Network::parameters` has the latest retention: use the horizon in validators, and `get_committee(epoch)` for a certificate's promise, as `verify` does. Store the time at which each amendment was synced |
-| 5. Writer keys: V5, V6 | Add `Delegation`, its record and `SubmitDelegation`; put it in `WriterRound`, the proposals, `Principal::App`, `AppState` and `RoundPromise`. `Subject::encode_message` takes the serial number. Stored rounds and proposals need new tags, or a flag like that of an attestation's epoch. Add `app delegate` |
+| 5. Writer keys: V5, V6 | Built: see [writer-keys.md](writer-keys.md) |
 
 Steps 1 and 3c both change `catch_up` and `completion/`, and steps 3d and 5 both change `takeover`.

@@ -346,6 +346,8 @@ async fn only_rivals_of_the_key_in_force_are_a_finding() {
     assert_eq!(read_finding().await, Some(thief.signer.get_key_rank()));
     let successor = replace_key(&thief, 2).await;
     assert_eq!(read_finding().await, None);
+    let states = list_app_states(&world, thief.grant.app_id).await;
+    assert!(states.iter().all(|state| state.equivocation.is_none()));
     propose_rival(&successor).await;
     assert_eq!(read_finding().await, None);
 
