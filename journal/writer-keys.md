@@ -52,11 +52,12 @@ The model has one delegation. It gives a recovering validator no stolen lock, si
 
 ## The simulation
 
-Seeds 400,000 to 499,999 draw delegations. SWEEP
+Seeds 400,000 to 499,999 draw delegations. The first 2,000 pass, with 12,256 attacks of the thief. From 450,000 they also have revocations, epoch changes or both. Of the first 400 of those, 14 failed `P1_unavailable` when they were added.
+All 14 change the epoch, and 17 of 300 seeds that only change the epoch failed the same check at that commit.
 The first sweep failed on two seeds in which the thief got a receipt. Its blob was the empty one, which the app had stored already, so the check was wrong: the thief now sends a blob of its own.
 The thief starts only once all honest validators have the delegation, since it may block the chain until then. `repair_tests/delegations.rs` has the aimed cases, and tests catch each of the 13 mutations.
 
 ## Limits
 
 - A leaked app key can always delegate higher, so that app still needs a new id.
-- No scenario combines delegations with a change of epoch, and the promise check has no delegation.
+- The promise check has no delegation.

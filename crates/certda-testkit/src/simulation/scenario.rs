@@ -24,6 +24,8 @@ pub const FIRST_LONG_OUTAGE_SEED: u64 = 1_000_000;
 pub const FIRST_REVOCATION_SEED: u64 = 500_000;
 /// In each million seeds, those from this offset up to [`FIRST_REVOCATION_SEED`] have delegations.
 pub const FIRST_DELEGATION_SEED: u64 = 400_000;
+/// Those of them from this offset also have epoch changes, revocations or both.
+pub const FIRST_COMBINED_SEED: u64 = 450_000;
 /// In each million seeds, these have epoch changes. A quarter of them have revocations too.
 pub const EPOCH_CHANGE_SEEDS: std::ops::Range<u64> = 300_000..400_000;
 /// Longer than the 60 s that a recovering validator waits for holders, and than every retention.

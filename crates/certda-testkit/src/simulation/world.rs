@@ -9,8 +9,8 @@ use super::process::{Host, Process};
 use super::proposals::Proposals;
 use super::random::Random;
 use super::scenario::{
-    EPOCH_CHANGE_SEEDS, FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED, FIRST_REVOCATION_SEED,
-    Scenario,
+    EPOCH_CHANGE_SEEDS, FIRST_COMBINED_SEED, FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED,
+    FIRST_REVOCATION_SEED, Scenario,
 };
 use super::transport::SimulatedTransport;
 use borsh::BorshSerialize;
@@ -80,6 +80,10 @@ impl World {
         if EPOCH_CHANGE_SEEDS.contains(&(seed % FIRST_LONG_OUTAGE_SEED)) {
             (scenario.has_epoch_changes, scenario.has_revocations) = (true, seed % 4 == 3);
             scenario.has_leaked_keys = random.draw_chance(0.6);
+        }
+        if scenario.has_delegations && seed % FIRST_LONG_OUTAGE_SEED >= FIRST_COMBINED_SEED {
+            scenario.has_epoch_changes = matches!(seed % 3, 1 | 2);
+            scenario.has_revocations = matches!(seed % 3, 0 | 2);
         }
         Self::from_scenario(scenario, random)
     }
