@@ -88,6 +88,8 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
     let app_id = FIXTURE.grant.app_id;
     let boot_id = BootId::ZERO;
     let app_state = AppState {
+        delegation: None,
+        grant_standing: Default::default(),
         grant: Some(FIXTURE.grant.clone()),
         head: Some(FIXTURE.blocks[0].certificate.clone()),
         locks: Locks::from_iter([
@@ -132,6 +134,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         resident_bytes: 10,
         epoch: certda_core::Epoch::FIRST,
         agreement: Default::default(),
+        suspended_app_count: 0,
     };
     let responses = [
         Response::Done,
