@@ -245,6 +245,9 @@ fn build_runtime(worker_threads: Option<usize>) -> std::io::Result<Runtime> {
     builder
         .worker_threads(thread_count.max(1))
         .on_thread_park(wait_before_polling)
+        // A finished commit wakes its task through the global queue, into which a backlog of
+        // connections overflows too. By default a busy worker hardly serves it. See journal/separate-clients.md.
+        .global_queue_interval(2)
         .enable_all()
         .build()
 }

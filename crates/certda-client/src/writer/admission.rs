@@ -51,6 +51,8 @@ struct AdmissionState {
     reservation_count: u64,
     /// When each write in flight started, in ascending order.
     start_times: VecDeque<Instant>,
+    /// When the latest upload started that more than `f` validators answered in time.
+    answered_upload_at: Option<Instant>,
 }
 
 /// A write that has not started.
@@ -132,6 +134,7 @@ impl Admission {
             waiting_bytes: 0,
             reservation_count: 0,
             start_times: VecDeque::new(),
+            answered_upload_at: None,
         });
         Arc::new(Self {
             app_id,
@@ -145,6 +148,12 @@ impl Admission {
 
     pub fn is_quota_exhausted(&self) -> bool {
         !self.state.lock().get_quota_delay().is_zero()
+    }
+
+    /// Such answers show that a slow quorum is no queue on the app's own link.
+    pub fn record_timely_answers(&self, upload_started_at: Instant) {
+        let time = &mut self.state.lock().answered_upload_at;
+        *time = (*time).max(Some(upload_started_at));
     }
 
     pub fn set_quota(&self, quota: Quota) {
@@ -322,14 +331,21 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        if let Some(timeout) = self.upload_timeout
-            && let Some(schedule) = ProbeSchedule::from_slow_upload(
-                self.started_at.elapsed(),
-                self.previous_latency,
-                timeout,
-            )
-        {
-            self.admission.probe_schedule.lock().get_or_insert(schedule);
+        if let Some(timeout) = self.upload_timeout {
+            let latency = self.started_at.elapsed();
+            let has_timely_answers =
+                self.admission.state.lock().answered_upload_at >= Some(self.started_at);
+            match &mut *self.admission.probe_schedule.lock() {
+                Some(schedule) => schedule.record_upload(latency, timeout),
+                none => {
+                    *none = ProbeSchedule::from_slow_upload(
+                        latency,
+                        self.previous_latency,
+                        has_timely_answers,
+                        timeout,
+                    )
+                }
+            }
         }
         let start_times = &mut self.admission.state.lock().start_times;
         if let Ok(index) = start_times.binary_search(&self.started_at) {

@@ -10,6 +10,7 @@ use super::collector::{FIRST_BACKOFF, FIRST_RESPONSE_TIMEOUT, MAX_BACKOFF, Quoru
 use super::context::Context;
 use super::error::{Interruption, WriteError};
 use super::observations::compute_grace_period;
+use super::path_probe::BLOCK_ROUND_TRIP_COUNT;
 use super::retrieval::retrieve_blob;
 use crate::Reader;
 use certda_core::{
@@ -384,6 +385,13 @@ impl Exchange {
                     has_error = true;
                 }
             }
+        }
+        if matches!(self.fragments, Fragments::Upload(_))
+            && self.attempt.index == 0
+            && self.get_elapsed() <= context.client.timeout / BLOCK_ROUND_TRIP_COUNT
+            && collector.lock().list_unanswered().len() < context.thresholds().quorum()
+        {
+            (context.admission).record_timely_answers(self.attempt.started_at);
         }
         if has_error && self.attempt.ends_at.is_some() {
             if self.collector().find_permanent_refusal().is_some() {

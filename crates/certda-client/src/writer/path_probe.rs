@@ -15,9 +15,10 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 /// Probing starts once the queue stays above the timeout divided by this. After a timeout, an app needs
 /// about as many round trips to finish that block and post the next.
 const STANDING_QUEUE_DIVISOR: u32 = 8;
-/// A probe is fast if it has queued for at most the timeout divided by this. It passes a validator's run
-/// queue once, and a step of a write about three times.
-const FAST_PROBE_DIVISOR: u32 = 32;
+/// While probing, an upload should take the timeout divided by this.
+const TARGET_LATENCY_DIVISOR: u32 = 12;
+/// An upload queues up to this many times as long as a probe, which passes a validator's run queue only once.
+const MAX_LATENCY_RATIO: u32 = 12;
 /// In two calls, or in one while a validator is down.
 pub(super) const BLOCK_ROUND_TRIP_COUNT: u32 = 3;
 /// The first backoff is the timeout divided by this.
@@ -32,37 +33,66 @@ pub(super) struct ProbeSchedule {
     next_probe_at: Instant,
     /// Of the upload that started the probing, until a probe has been slow.
     upload_latency: Option<Duration>,
+    probe_latency: Duration,
+    /// A probe is fast if it has queued for at most this long.
+    max_queueing: Duration,
+}
+
+/// The bounds of `max_queueing`. The upper one is also the most that an upload should take.
+fn compute_queueing_range(timeout: Duration) -> (Duration, Duration) {
+    let target = timeout / TARGET_LATENCY_DIVISOR;
+    (target / MAX_LATENCY_RATIO, target)
 }
 
 impl ProbeSchedule {
     /// A large blob is slow without any queue, so only probes raise the backoff.
     /// `previous_latency` is that of the write before, if no smaller window could have helped this one.
+    /// With `has_timely_answers`, one slow upload is an outage.
     pub fn from_slow_upload(
         latency: Duration,
         previous_latency: Option<Duration>,
+        has_timely_answers: bool,
         timeout: Duration,
     ) -> Option<Self> {
         let is_standing_queue = previous_latency.is_some_and(|previous| {
             previous.min(latency) > timeout / STANDING_QUEUE_DIVISOR
                 && !is_steady_latency(latency, previous)
         });
-        (is_standing_queue || latency > timeout / BLOCK_ROUND_TRIP_COUNT).then(|| Self {
+        let is_late = latency > timeout / BLOCK_ROUND_TRIP_COUNT && !has_timely_answers;
+        (is_standing_queue || is_late).then(|| Self {
             backoff: timeout / FIRST_BACKOFF_DIVISOR,
             next_probe_at: Instant::now(),
             upload_latency: Some(latency),
+            probe_latency: Duration::ZERO,
+            max_queueing: compute_queueing_range(timeout).0,
         })
     }
 
-    /// `slow_latency` is `None` for a fast probe. Returns `None` if probing ends.
+    /// Scales the limit for probes by how much longer than its probe an upload took.
+    pub fn record_upload(&mut self, latency: Duration, timeout: Duration) {
+        let (min_queueing, target) = compute_queueing_range(timeout);
+        let ratio = (self.probe_latency).div_duration_f64(latency.max(Duration::from_nanos(1)));
+        self.max_queueing = target.mul_f64(ratio.min(1.0)).max(min_queueing);
+    }
+
+    /// Returns `None` if probing ends.
     fn record_probe(
         mut self,
-        slow_latency: Option<Duration>,
+        latency: Duration,
+        is_slow: bool,
         timeout: Duration,
         random: u8,
     ) -> Option<Self> {
+        let slow_latency = is_slow.then_some(latency);
+        self.probe_latency = latency;
+        // The quorum may have become more distant, which only an upload can show.
+        if is_slow {
+            self.max_queueing = (self.max_queueing / 3 * 4).min(compute_queueing_range(timeout).1);
+        }
         let upload_latency = self.upload_latency.take_if(|_| slow_latency.is_some());
         self.backoff = match (slow_latency, upload_latency) {
-            (None, _) => self.backoff / 2,
+            // Less than a slow probe adds, so that most probes are followed by an upload.
+            (None, _) => self.backoff / 3 * 2,
             (Some(latency), None) => latency.max(2 * self.backoff),
             // Distance is steady, and a queue is not.
             (Some(latency), Some(previous)) if is_steady_latency(latency, previous) => return None,
@@ -90,7 +120,7 @@ pub(super) async fn wait_for_short_queue(
             return Err(WriteError::Overloaded { cause });
         }
         sleep_until(probe_at).await;
-        let mut probe = Exchange::from_request(context, Request::GetStatus);
+        let mut probe = Exchange::from_request(context, Request::Ping);
         let quorum = probe.collect_acceptances(context.thresholds().quorum());
         let Ok(Ok(())) = timeout_at(deadline, quorum).await else {
             return Err(probe.collector().create_error());
@@ -98,12 +128,12 @@ pub(super) async fn wait_for_short_queue(
         let latency = probe_at.elapsed();
         let min_latency =
             (context.observations.lock().fast_quorum_wait).record_quorum_latency(latency);
-        let max_latency = (min_latency / 8 * 9 + timeout / FAST_PROBE_DIVISOR)
-            .min(timeout / BLOCK_ROUND_TRIP_COUNT);
-        let slow_latency = (latency > max_latency).then_some(latency);
+        let max_latency =
+            (min_latency / 8 * 9 + current.max_queueing).min(timeout / BLOCK_ROUND_TRIP_COUNT);
+        let is_slow = latency > max_latency;
         let [random, ..] = context.client.environment.generate_seed();
-        *schedule.lock() = current.record_probe(slow_latency, timeout, random);
-        if slow_latency.is_none() {
+        *schedule.lock() = current.record_probe(latency, is_slow, timeout, random);
+        if !is_slow {
             break;
         }
     }

@@ -225,7 +225,7 @@ async fn an_outage_causes_no_backoff_and_its_probes_end() {
             );
         }
         assert!(results[19].1 <= SLOW_BLOCK_ROUND_TRIPS * ROUND_TRIP);
-        let is_probe = |request: &&Request| **request == Request::GetStatus;
+        let is_probe = |request: &&Request| **request == Request::Ping;
         cluster.clear_requests();
         post_block(&writer, 5).await.unwrap();
         assert_eq!(

@@ -176,6 +176,7 @@ impl Validator {
                     blob_ids.0.iter().map(get_promise).collect(),
                 )))
             }
+            (_, Request::Ping) => Ok(Response::Done),
             (_, Request::GetStatus) => {
                 // Zero bytes decode as a status in which every field is zero or empty.
                 let mut status: ValidatorStatus =

@@ -103,6 +103,11 @@ impl Session for ValidatorSession {
         request: Request,
         responder: Responder,
     ) -> Option<BoxFuture<'static, ()>> {
+        // Writers send it in an overload, so it must cost far less than a scheduled read.
+        if matches!(request, Request::Ping) && !self.state.lock().apps.is_empty() {
+            responder.send_response(Response::Done);
+            return None;
+        }
         let (reservation, peer, app) = {
             let state = self.state.lock();
             let app = find_writing_app(&request).and_then(|app_id| state.apps.get(&app_id));
