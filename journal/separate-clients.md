@@ -46,3 +46,31 @@ The link carries about 4,100 blocks in that time, and 2.5 bytes are received for
 ## On separate machines
 
 Questions that one machine cannot answer, since its queue is never in the network: does the probe end the collapse, and what limits 3,000 apps when the load hosts do not?
+
+25 validators of 2 cores took blocks of 128 KiB, which gives each the load of 100 validators with 512 KiB. The apps ran on 15 machines of 4 cores, with a client each and a timeout of 5 s.
+Data was in memory, since the virtual disks stalled for seconds in the first run. Each row is one run of 40 s, and the machines differ between the groups. The capacity was about 1,500 in the first group and 2,000 in the last.
+
+| Machines | Writer and validator | Offered | Certified a second, after 10 s | Timed out | Probe and upload, ms |
+|---|---|---|---|---|---|
+| 1 | Unchanged: a status request, fast within an eighth of the timeout | 3,000 | About 350 | 42,725 | Not logged |
+| 2, no IFMA | A ping, fast within a 32nd; probing starts at a standing queue | 3,000 | About 10 | 51,008 | 240 and 1,900 |
+| 3 | The same, and the runtime's global queue is served at every second task | 3,000 | 1,500 | 10,075 | 200 and 1,100 |
+| 3 | The same, fast within a 96th | 3,000 | 1,590 | 0 | 105 and 570 |
+| 3 | The limit follows the uploads | 3,000 | 1,520 | 676 | 155 and 1,000 |
+| 3 | The same, and a fast probe takes a quarter off the backoff instead of half | 3,000 | 1,580 | 372 | 125 and 820 |
+| 3 | The limit follows the uploads | 18,000 | 1,550, after five dead seconds | 28,587 | 140 and 980 |
+| 3 | The same, two calls | 3,000 | 790 | 12,397 | Not examined |
+
+**The probe had not ended the collapse, and the queue was not in the network.** With enough load hosts it is in the validators' run queues, which a probe passes once and a step of a write several times.
+So the probes held the queue at a length at which every write timed out. An app then needs a takeover, five more round trips, before its next block.
+
+- **A third of the validators answering in time prevented all probing.** That rule is meant for outages, but overloaded validators differ in speed too. Two slow uploads in a row now start the probes anyway.
+  Deleting the rule failed two simulations of a backlog after an outage. Starting at the first slow upload cost a distant app a round trip.
+- **A status request cost a validator a third of a block.** A ping is answered where it is read. Sending it to a sample of the validators was not built: slow liars in the sample would stop an honest app.
+- **tokio's multi-threaded runtime was unfair to the group commit.** A backlog of connections overflows into the global queue, which a busy worker seldom serves, and a finished commit wakes its task through that queue.
+  On one machine, with two workers, serving it first raised the certified blocks from 30,326 to 40,027, and lowered the timeouts from 4,872 to 517. One worker had 44,321 and none.
+- **A fixed low limit was best here, and is unsafe.** After an outage the quorum can be 100 ms more distant, and every probe would then be slow. So the limit is scaled by how much longer than its probe the last upload took,
+  and each slow probe relaxes it. The final code aims at uploads of a twelfth of the timeout instead of an eighth, and takes a third off the backoff.
+- A ping that waits for the next commit was not built. A slow disk would then look like a queue, and stop writes that could finish.
+
+On the third machines, 3,000 apps with shared connections were all certified, with a p50 of 74 ms and a p99 of 292 ms. Separate ones reached 1,820 without a failure, at 82 and 323 ms. Then certda had 0.54 of a validator's two cores, and the tunnel and the hypervisor had 1.0.

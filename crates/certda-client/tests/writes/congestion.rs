@@ -207,6 +207,21 @@ async fn separate_clients_with_two_calls_fill_a_path_at_ten_times_its_capacity()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_standing_queue_at_the_quorum_starts_the_probes_although_other_validators_are_fast() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    for (block_number, latency_ms) in [(0, 1500), (1, 2000)] {
+        let round_trip = Duration::from_millis(latency_ms);
+        cluster.map_validators(3..7, |validator| validator.round_trip = round_trip);
+        writer.post_blob(create_block(block_number)).await.unwrap();
+    }
+    assert!(!cluster.get_validator(0).requests.contains(&Request::Ping));
+    cluster.set_round_trip(ROUND_TRIP);
+    writer.post_blob(create_block(2)).await.unwrap();
+    assert!(cluster.get_validator(0).requests.contains(&Request::Ping));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_outage_causes_no_backoff_and_its_probes_end() {
     for is_two_call in [false, true] {
         let cluster = Cluster::new();
