@@ -42,10 +42,13 @@ A check then repeats each active app's head, so the traffic is up to about ten t
 An event id with a sequence for each app is exact, and is used for chosen apps. For 30,000 apps it would be larger than a hundred events.
 A position in one validator's log would not survive that validator, nor show what it omitted. A time less a fixed margin leaves a gap if an app withholds its certificate during an outage.
 
-So each answer has `resolved_until`: the age of the validator's oldest unresolved vote, plus the vote window. Any q validators include a correct voter of each certificate,
+So each answer has `resolved_until`: the time of the validator's oldest lock above a head, less the vote window. Any q validators include a correct voter of each certificate,
 so the q-th highest value is a time before which every certified state has been reported. That time is the event id. A state with an earlier timestamp has been
 delivered with all its ancestors, so the search for the first state to send is correct although timestamps need not ascend.
-The cost is a repetition of about a minute. A vote that stays unresolved or undecided (S11) at more than f validators holds the id back, which repeats more and omits nothing.
+The cost is a repetition of about a minute. A lock that stays at more than f validators holds the id back until it ends or expires, which repeats more and omits nothing.
+One app that splits its votes can do that to every follower of all apps. Ignoring old locks would trade it for a gap.
+
+The first version used the age that `GetUnresolvedAge` reports. By reading, that covers only a vote's blob, and its state may still be hidden. No test has reproduced the gap.
 
 ## In the gateway
 

@@ -150,7 +150,7 @@ impl Validator {
 
     pub(crate) fn read_head_changes(&self, query: &HeadQuery) -> Response {
         // Sampled first, so that the heads include the certificates that resolved those votes.
-        let vote_age = self.completion.get_unresolved_vote_age();
+        let vote_age = self.completion.get_oldest_lock_age();
         let resolved_until = (vote_age
             .filter(|_| self.can_vote() && self.count_suspended_apps() == 0))
         .map(|age| self.environment.now() - (age + self.network.parameters().vote_window));

@@ -36,11 +36,9 @@ impl CompletionState {
                 .any(|prefixes| prefixes.binary_search(&prefix).is_ok())
     }
 
-    /// Every older vote of this validator is resolved. `None` before the first scan, and while a vote is undecided.
-    pub fn get_unresolved_vote_age(&self) -> Option<Duration> {
-        let summary = self.summary.lock();
-        let resolved_until = summary.votes_resolved_until?;
-        (summary.undecided_blobs.is_empty()).then(|| resolved_until.elapsed())
+    /// The heads cover every older vote for a state that may be certified. `None` if that is unknown.
+    pub fn get_oldest_lock_age(&self) -> Option<Duration> {
+        Some(self.summary.lock().locks_resolved_until?.elapsed())
     }
 
     pub fn has_undecided_peer(&self) -> bool {

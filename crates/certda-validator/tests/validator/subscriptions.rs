@@ -100,3 +100,35 @@ async fn waits_are_limited_for_each_connection_and_in_total_and_end_at_a_shutdow
     };
     assert_eq!(tokio::join!(count_waits(&sessions[..3]), shut_down).0, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn resolved_until_stays_before_a_lock_whose_blob_is_certified() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let (app, session) = (
+        fixture.connect_app(9).await,
+        fixture.open_anonymous_session(),
+    );
+    sleep(Duration::from_secs(5)).await;
+    let (app_id, blob_id) = (app.key.app_id(), app.encode_blob(100).blob_id());
+    let header = StateHeader::new_successor(app_id, None, blob_id, StateRoot::ZERO);
+    let timestamp = fixture.host.now();
+    let proposal = StateProposal::sign(&app.key, fixture.network.id(), header, timestamp, false);
+    let request = Request::Propose(Proposal {
+        body: ProposalBody::State(proposal),
+        fragment: Some(app.encode_blob(100).get_fragment(VALIDATOR)),
+        hash_hint: None,
+    });
+    assert!(matches!(
+        call(&app.session, request).await,
+        Response::Vote(_)
+    ));
+    let subjects = [Subject::Blob { app_id, blob_id }, Subject::State(header)];
+    for subject in subjects {
+        let request = Request::from_certificate(fixture.certify(subject, [1, 2, 3]));
+        assert_eq!(call(&app.session, request).await, Response::Done);
+        sleep(Duration::from_secs(300)).await;
+        let (changes, _) = watch_heads(&session, &[], None).await;
+        let is_resolved = changes.resolved_until > timestamp;
+        assert_eq!(is_resolved, subject.state_header().is_some());
+    }
+}

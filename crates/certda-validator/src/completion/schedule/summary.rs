@@ -19,6 +19,8 @@ pub(in crate::completion) struct Summary {
     pub resolved_until: Option<Instant>,
     /// So are the votes that can share a certificate with another validator's earlier vote, and no more can follow.
     pub windows_resolved_until: Option<Instant>,
+    /// No binding lock above a head has an earlier vote, whatever became of its blob.
+    pub locks_resolved_until: Option<Instant>,
     /// Validators that may hold these were silent, or did not deliver, for `HOLDER_TIMEOUT`.
     pub undecided_blobs: BTreeSet<BlobId>,
     pub overdue_count: u64,
@@ -40,6 +42,7 @@ impl Schedule {
     ) {
         let resolution_timeout = self.compute_resolution_timeout();
         (summary.votes_resolved_until, summary.overdue_count) = (self.scanned_at, 0);
+        summary.locks_resolved_until = self.scanned_at;
         let mut intents_resolved_until = self.scanned_at;
         let closing_duration = self.compute_closing_duration();
         let find_earliest_opening =
@@ -64,6 +67,10 @@ impl Schedule {
                     *resolved_until = entry.resolved_until.min(*resolved_until);
                     let opening = find_earliest_opening(entry.resolved_until).max(window);
                     earliest_opening = earliest_opening.min(opening);
+                }
+                if matches!(goal, Goal::HeaderBlob(_)) && !entry.vote.is_ancestor {
+                    summary.locks_resolved_until =
+                        summary.locks_resolved_until.min(entry.first_voted_after);
                 }
                 // Only its holders know an ancestor's header, so a peer waits for its state certificate too.
                 if let Goal::HeaderBlob(header) = goal
