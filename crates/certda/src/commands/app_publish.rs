@@ -77,9 +77,10 @@ async fn submit_grant(client: &Client, grant: &AppGrant) -> Result<usize> {
         client.network.thresholds(),
         Request::SubmitGrant(grant.clone()),
     );
-    let send_request = |index| timeout(client.timeout, client.transport.call(index, &request));
+    let send_request = |index| timeout(client.timeout, client.call(index, &request));
+    let broadcast = || join_all(thresholds.validator_indexes().map(send_request));
     let (mut stored_count, mut outdated_count) = (0, 0);
-    for response in join_all(thresholds.validator_indexes().map(send_request)).await {
+    for response in client.repeat_across_epochs(broadcast).await {
         match response {
             Ok(Ok(Response::Done)) => stored_count += 1,
             Ok(Err(CallError::Refused(Refusal::InvalidGrant { .. }))) => outdated_count += 1,

@@ -89,6 +89,7 @@ async fn gateways_and_commands_follow_amendments_from_the_first_network_file() {
     );
     workspace.run_json("--state-dir cli get --certificate 3.certificate --output block");
     assert_eq!(workspace.read_file("block"), b"block 3");
+    workspace.run_json("--state-dir publish app publish net/apps/app-0/grant.toml");
     // A regular file cannot be a state directory.
     let prove = "--state-dir block prove --certificate 3.certificate --offset 0 --length 5";
     workspace.run_json(&format!("{prove} --output range"));
