@@ -52,8 +52,8 @@ The model has one delegation. It gives a recovering validator no stolen lock, si
 
 ## The simulation
 
-Seeds 400,000 to 499,999 draw delegations. The first 2,000 pass, with 12,256 attacks of the thief. From 450,000 they also have revocations, epoch changes or both. Of the first 400 of those, 14 failed `P1_unavailable` when they were added.
-All 14 change the epoch, and 17 of 300 seeds that only change the epoch failed the same check at that commit.
+Seeds 400,000 to 499,999 draw delegations. The first 2,000 pass, with 12,256 attacks of the thief. From 450,000 they also have revocations, epoch changes or both. Of the first 600 of those, four failed, all with epoch changes:
+450260 (`stale_view`), 450313 (`P1_unavailable`), 450497 and 450539 (`healing_not_ready`). Their causes are not known. At that commit none of seven seeds with epoch changes replayed exactly, and 450539 failed in 5 of 24 runs.
 The first sweep failed on two seeds in which the thief got a receipt. Its blob was the empty one, which the app had stored already, so the check was wrong: the thief now sends a blob of its own.
 The thief starts only once all honest validators have the delegation, since it may block the chain until then. `repair_tests/delegations.rs` has the aimed cases, and tests catch each of the 13 mutations.
 
