@@ -4,9 +4,9 @@
 //! at a time, and syncs the result before it uses that state for anything.
 
 use crate::{
-    AgreementStatus, Amendment, AmendmentError, Approval, BlsSecretKey, Draft, Epoch, EpochAnswers,
-    Network, PreparedAmendment, Refusal, Timestamp, ValidatorIndex, Verified, Vote, VoteMessage,
-    check_vote_window, to_milliseconds,
+    AgreementStatus, Amendment, AmendmentError, Approval, BlsSecretKey, Draft, DraftId, Epoch,
+    EpochAnswers, Network, PreparedAmendment, Refusal, Timestamp, ValidatorIndex, Verified, Vote,
+    VoteMessage, check_vote_window, to_milliseconds,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
@@ -288,6 +288,18 @@ impl AgreementState {
         match actual == expected {
             true => Ok(()),
             false => Err(AgreementError::WrongEpoch { expected, actual }),
+        }
+    }
+}
+
+impl AgreementStatus {
+    /// Whether [`AgreementState::handle_prepare_certificate`] has an effect for a certificate of `id`.
+    pub fn is_changed_by(&self, id: DraftId) -> bool {
+        match id.attempt >= self.current_attempt {
+            true => self.lock != Some(id),
+            false => (self.lock).is_some_and(|lock| {
+                lock.attempt < id.attempt && lock.amendment_hash != id.amendment_hash
+            }),
         }
     }
 }

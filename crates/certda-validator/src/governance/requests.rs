@@ -50,7 +50,13 @@ impl Validator {
         if expects_rotation {
             self.check_next_keys(&draft).await?;
         }
-        let (id, reports) = (draft.compute_id(), self.collect_seat_reports().await?);
+        let id = draft.compute_id();
+        let status = self.get_agreement_status();
+        if status.lock == Some(id) && status.current_attempt == id.attempt {
+            // The others' approvals were a quorum, and this validator is already committing.
+            return Ok(Response::Done);
+        }
+        let reports = self.collect_seat_reports().await?;
         let (keys, environment) = (self.get_keys(), self.environment.clone());
         self.update_agreement(move |state| {
             state.approve_draft(&keys.vote_key, draft, &reports, environment.now())
@@ -96,26 +102,26 @@ impl Validator {
         prepared: PreparedAmendment,
         timestamp: Timestamp,
     ) -> Result<Response, Refusal> {
-        // Limits each peer to about 20 of these pairings a second.
+        // Limits each peer to about 20 of these signatures and pairings a second.
         self.admission.charge_peer_penalty(sender);
-        let state = self.lock_amendment(prepared.clone()).await?;
+        self.check_agreement_intact()?;
+        // Every holder of a lock repeats this request, and each new key in it takes a pairing.
+        let mut state = self.governance.get_state();
+        if (state.create_status(self.network.epoch())).is_changed_by(prepared.draft_id()) {
+            state = self.lock_amendment(prepared.clone()).await?;
+        }
         let (network, now) = (self.network.get_latest(), self.environment.now());
-        let vote = state.sign_commit(
-            &self.get_keys().vote_key,
-            &network,
-            &prepared,
-            timestamp,
-            now,
-        )?;
-        Ok(Response::Vote(vote))
+        let vote_key = &self.get_keys().vote_key;
+        Ok(Response::Vote(state.sign_commit(
+            vote_key, &network, &prepared, timestamp, now,
+        )?))
     }
 
     /// Applies A3 and A4, so the result may have another lock than `prepared`, or none.
-    pub(super) async fn lock_amendment(
+    async fn lock_amendment(
         &self,
         prepared: PreparedAmendment,
     ) -> Result<Arc<AgreementState>, Refusal> {
-        self.check_agreement_intact()?;
         let prepared = self.verify_prepared_amendment(prepared).await?;
         let network = self.network.get_latest();
         self.update_agreement(move |state| state.handle_prepare_certificate(&network, &prepared))

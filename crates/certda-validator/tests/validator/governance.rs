@@ -4,6 +4,7 @@ use crate::cluster::Cluster;
 use crate::fixture::call;
 use certda_core::testing::{certify_statement, create_validator_keys};
 use certda_core::*;
+use certda_net::JobClass;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -286,4 +287,57 @@ async fn a_prepare_certificate_that_a_liar_reveals_after_the_withdrawals_stops_n
     let rival = create_draft(&cluster, 2).await;
     approve_draft(&cluster, &rival, &[0, 1, 2]).await;
     assert_amendment(&cluster, Some(&rival)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_locked_validator_accepts_its_operators_approval_and_verifies_the_lock_once() {
+    let cluster = Cluster::start().await;
+    drop_requests(&cluster, |_, _, request| {
+        matches!(request, Request::Commit { .. })
+    });
+    let draft = create_draft(&cluster, 1).await;
+    let mut job_counts = Vec::new();
+    for sender in [1, 2] {
+        cluster.nodes[&0].host.take_job_starts(JobClass::Compute);
+        let commit = send_as(&cluster, sender, 0, create_commit(&cluster, &draft)).await;
+        assert!(matches!(commit, Response::Vote(_)), "{commit:?}");
+        job_counts.push(
+            cluster.nodes[&0]
+                .host
+                .take_job_starts(JobClass::Compute)
+                .len(),
+        );
+    }
+    assert!(job_counts[0] > 0 && job_counts[1] == 0, "{job_counts:?}");
+    approve_draft(&cluster, &draft, &[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_attempt_is_verified_only_if_it_clears_the_lock() {
+    let cluster = Cluster::start().await;
+    drop_requests(&cluster, |_, _, request| {
+        matches!(request, Request::Commit { .. })
+    });
+    let (first, second) = (
+        create_draft(&cluster, 1).await,
+        create_draft(&cluster, 2).await,
+    );
+    send_as(&cluster, LIAR, 0, create_commit(&cluster, &first)).await;
+    assert_eq!(
+        send_as(&cluster, 0, 0, Request::Withdraw).await,
+        Response::Done
+    );
+    assert_eq!(get_agreement(&cluster, 0).lock, Some(first.compute_id()));
+    for (draft, is_verified) in [(&second, true), (&second, false), (&first, false)] {
+        cluster.nodes[&0].host.take_job_starts(JobClass::Compute);
+        assert_refusal(
+            send_as(&cluster, LIAR, 0, create_commit(&cluster, draft)).await,
+            "is closed",
+        );
+        let jobs = cluster.nodes[&0].host.take_job_starts(JobClass::Compute);
+        assert_eq!(
+            (!jobs.is_empty(), get_agreement(&cluster, 0).lock),
+            (is_verified, None)
+        );
+    }
 }

@@ -14,7 +14,9 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout_at};
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Each try makes the validator query all others.
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Operator {
     pub seat: ValidatorIndex,
@@ -80,7 +82,7 @@ impl Operator {
     /// Repeats `request` while the refusal is temporary, and says what it waits for.
     async fn send_request(&self, request: &Request, wait_report: &Once) -> Result<()> {
         let (seat, deadline) = (self.seat, Instant::now() + self.client.timeout);
-        let mut cause = "no response".to_owned();
+        let (mut cause, mut interval) = ("no response".to_owned(), MIN_RETRY_INTERVAL);
         // Not `Client::call`: in a later epoch the request has no meaning.
         while let Ok(result) = timeout_at(deadline, self.client.transport.call(seat, request)).await
         {
@@ -97,10 +99,11 @@ impl Operator {
                 Err(error) => cause = error.to_string(),
             }
             wait_report.call_once(|| tracing::warn!("waiting for validator {seat}: {cause}"));
-            if Instant::now() + RETRY_INTERVAL >= deadline {
+            if Instant::now() + interval >= deadline {
                 break;
             }
-            sleep(RETRY_INTERVAL).await;
+            sleep(interval).await;
+            interval = MAX_RETRY_INTERVAL.min(2 * interval);
         }
         Err(ExitReason::Unavailable.to_error(format!(
             "validator {seat} has not accepted the command within {:?}: {cause}",

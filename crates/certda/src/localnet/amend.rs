@@ -9,12 +9,14 @@ use certda_client::{
     Client, KeyRole, create_directory, create_key_file, read_key_file, write_file_atomically,
 };
 use certda_core::{Amendment, SeatChange, ValidatorIndex, ValidatorKeys};
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures::stream::{self, StreamExt};
 use std::path::Path;
 use std::sync::Once;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
+/// Each approval makes its validator query all others twice, on the same machine.
+const MAX_CONCURRENT_APPROVAL_COUNT: usize = 8;
 const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long the amendment may take to be certified after a validator has refused it.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -103,7 +105,7 @@ impl Localnet {
             .collect())
     }
 
-    /// As many seats as the validators allow in one amendment (H7): stopped ones count anyway.
+    /// Half of the seats that H7 allows in one amendment, so that a slow validator halts nothing.
     async fn take_next_seats(
         &mut self,
         remaining: &mut Vec<ValidatorIndex>,
@@ -115,7 +117,8 @@ impl Localnet {
             .filter(|seat| is_down(seat) && !remaining.contains(seat))
             .count();
         let max_count = (self.network.thresholds().max_faulty()).saturating_sub(other_down_count);
-        let mut seats = Vec::from_iter(remaining.drain(..max_count.clamp(1, remaining.len())));
+        let mut seats =
+            Vec::from_iter(remaining.drain(..max_count.div_ceil(2).clamp(1, remaining.len())));
         seats.sort_unstable();
         Ok(seats)
     }
@@ -168,9 +171,9 @@ impl Localnet {
             }
         }
         let wait_report = Once::new();
-        let mut approvals = FuturesUnordered::from_iter(
-            (operators.iter()).map(|operator| operator.approve_draft(&draft, &wait_report)),
-        );
+        let mut approvals = stream::iter(&operators)
+            .map(|operator| operator.approve_draft(&draft, &wait_report))
+            .buffer_unordered(MAX_CONCURRENT_APPROVAL_COUNT);
         let mut first_error = None;
         let wait_for_epoch = async {
             while !Survey::collect(client)
@@ -183,7 +186,11 @@ impl Localnet {
         };
         // A validator also refuses once a quorum of the others has begun the next epoch.
         let send_approvals = async {
-            while let Some(result) = approvals.next().await {
+            let (mut refusal_count, thresholds) = (0, survey.network.thresholds());
+            while operators.len() - refusal_count >= thresholds.quorum()
+                && let Some(result) = approvals.next().await
+            {
+                refusal_count += usize::from(result.is_err());
                 first_error = first_error.take().or(result.err());
             }
             sleep(if first_error.is_some() {
