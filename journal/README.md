@@ -34,6 +34,7 @@ at its own time. [docs/](../docs) describes the present.
 | [large-proofs.md](large-proofs.md) | Certifying a large proof of an invalid encoding |
 | [forced-recovery.md](forced-recovery.md) | Recovery after more than f lost disks |
 | [following-epochs.md](following-epochs.md) | How a client learns of an amendment, and where it stores it |
+| [governance.md](governance.md) | How validators and operators certify an amendment, and what a new admin key does to grants |
 | [epochs.md](epochs.md) | Changing the committee, and ending a key: the rules and their models |
 | [writer-keys.md](writer-keys.md) | Delegating to a replaceable key, with no change of the stored formats |
 

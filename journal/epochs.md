@@ -37,7 +37,7 @@ Each validator keeps two values for the next amendment: `current_attempt`, which
 
 `current_attempt` never falls, so a validator approves and withdraws (A6 too) only while its clock is within `clock_allowance` of those of q - 1 peers.
 
-Validators poll each other's latest approval and lock, so whoever sees q approvals forms the prepare certificate, and every lock reaches everyone.
+A validator with an open approval polls the others for theirs, so whoever sees q approvals forms the prepare certificate. `Commit` carries every lock to everyone.
 Holders of a lock collect the commits in turn, as in a completion (S15). So the ordinary change takes each operator one command, and so does a retry with a rival draft.
 A withdrawal is needed only if liars keep revealing prepare certificates late. It does not cancel an amendment that is already prepared.
 
@@ -122,7 +122,8 @@ Every signed message starts with its domain and the network id.
 | `GetAmendments { after_epoch }` | Anyone | A page of certified amendments |
 | `SubmitAmendment { certified amendment }` | Anyone | Done, once synced (H1) |
 | `Approve { draft }`, `Withdraw` | The validator's own operator | The approval, or a refusal with `current_attempt`, `lock` or the seats that H7 counts |
-| `GetApproval` | Anyone | The latest approval and `lock`, each with its amendment. Catch-up answers carry `lock` too (A6) |
+| `GetApproval { attempt, amendment_hash }` | A validator | The approval of that draft, if it is the latest one |
+| `GetAmendmentLock` | Anyone | `lock`, with its amendment. Catch-up answers carry its attempt (A6) |
 | `Commit { prepare certificate, amendment, timestamp }` | A validator | A commit (A3), or a refusal after A4 |
 | `GetClaims { proposal, grant, delegation }` | A validator | Whether the validator claims that header or blob (V2), once it has synced the other two |
 | `SubmitDelegation { delegation }` | Anyone | Done, once it is in force and synced |
@@ -303,8 +304,7 @@ With 100 validators, on one core of a busy Zen 5 in the test profile, as the min
 
 ## Implementation
 
-Steps 0, 2 and 3a exist. Paths are in `crates/certda-*/src`. **No command may certify an amendment before 3b to 3d have all landed.**
-Until then every `SharedNetwork` stays in the epoch of its network file, and validators and clients take any valid certificate without H5.
+Paths are in `crates/certda-*/src`.
 
 | What exists | Where | Use |
 |---|---|---|
@@ -322,7 +322,7 @@ Until then every `SharedNetwork` stays in the epoch of its network file, and val
 | Step | It must |
 |---|---|
 | 1. Revocation: V1, V2, V6, V8, the order of V3 | Add `AppState::is_key_ended` as the only test of that, `Refusal::Revoked`, the record `LockOmission` and `GetClaims`. `app revoke` uses a serial number above the highest of q answers |
-| 3b. Governance: V3, V4 | Add `Approve`, `Withdraw`, `GetApproval`, `Commit` and `SubmitAmendment`. Keep one `AgreementState` under a lock, and sync its encoding before it is used or reported; `enter_epoch` gives the one to report. Fill `EpochAnswers<SeatReport>` from `GetStatus` and the own state for `approve_draft` and `withdraw_attempts`. Feed polled approvals to `Draft::create_aggregator`. Pass every lock through `PreparedAmendment::verify` and `handle_prepare_certificate`, then answer `Commit` with `sign_commit`. Aggregate with `create_commit_statement`, and hand the result to 3c. **At every loss of locks, and in a new seat, set `is_recovering`,** and call `finish_recovery` with the locks of the full pass. `AppGrant::verify` knows only the latest admin key: try each committee's, with `kept_grant_hashes`. Add the epoch and the pending amendment to the status, `network amend`, `approve` and `update`, and `localnet replace` and `rotate-key` |
+| 3b. Governance: V3, V4 | Built. [governance.md](governance.md) has its choices, and where it differs from these rules |
 | 3c. Handover: H1 to H3, H5, H6, H8 | Give `Validator` the handle that `process` creates, in place of its `Arc<Network>`, and select the keys by the latest committee, also in `with_network`. In one function: `apply_amendments`, sync, `add_credential` after a rotation, and `publish_network` **under the lock that orders votes**. The server's check only hides a late answer; it does not stop the request. Load the stored amendments at a start, and call `fetch_amendments` after `WrongEpoch`, `UnknownEpoch` or a wrong key. Make `append_certificates` take only an `AcceptedCertificate`. Count peers with `EpochAnswers` or a new `CatchUp` for each epoch, and pass heads through `select_head`. Compare `epoch` wherever a signer bit means the own vote. `AttestedHeader::is_valid` refuses an old epoch: drop those attestations before sending, sign the own ones again, and decide whether a new seat's replaces its predecessor's. Add `Suspension`, and the seat and first epoch in the store's mark. The simulation's transport has no headers: it must call `check_request_epoch` before and after each request that `is_bound_to_epoch` |
 | 3d. Clients: H4 to H6, H8, H9 | Built. [following-epochs.md](following-epochs.md) has its choices, and where it differs from these rules |
 | 3e. Other verifiers | Implement `amendments.json` in `contracts/` and `checks/promises`, which read only epoch 0. [The TypeScript client](typescript-client.md#old-certificates) has it. `calldata committee` prints epoch 0 |

@@ -13,6 +13,14 @@
 | A rotation whose key file the process cannot read | The validator would retire. Or the operator's command says that it expects a rotation | The second, and the validator then refuses the approval |
 | A draft file | With readable changes, or only the signed bytes | Only the bytes. A readable copy could differ from them, so `network approve` derives the text |
 
+## A collapse with 100 validators
+
+On one machine that other work had already saturated, a rotation and the replacement of one seat succeeded under load, and `localnet replace` of 33 seats did not: 518 of 1,500 writes failed.
+The amendment was prepared and never certified. Each `Commit` verified the whole amendment, with a proof of possession for each new key, and every holder of the lock repeats that request to all.
+By reading, the commits then missed their timeout, and the next holders added theirs.
+A validator now verifies a prepare certificate only if it would change its state, which also keeps a liar from replaying an old one.
+`localnet` sends eight approvals at a time, and changes at most half of the seats that H7 allows.
+
 ## Grants after a change of the admin key
 
 V4 says that a validator discards a grant that the amendment does not list. Deleting it fails in three ways, all found by reading: a catch-up answer omits an app
