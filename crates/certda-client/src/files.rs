@@ -24,7 +24,7 @@ const SECRET_FILE_MODE: u32 = 0o600;
 const PUBLIC_FILE_MODE: u32 = 0o666;
 
 /// A file that could not be read, parsed or written.
-#[derive(Clone, Debug, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{}: {cause}", path.display())]
 pub struct FileError {
     /// The file or directory.

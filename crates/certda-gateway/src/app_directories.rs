@@ -1,5 +1,6 @@
 //! Finds the app directories, and reads what identifies each one and authorizes its writes.
 
+use crate::directory_cache::{DirectoryCache, ListedDirectory};
 use crate::token_file::{Token, read_app_token};
 use crate::{APP_TOKEN_FILE, StartError};
 use certda_client::{APP_KEY_FILE, DELEGATION_FILE, FileError, WRITER_KEY_FILE, read_writer_key};
@@ -32,6 +33,7 @@ impl DirectoryIdentity {
     }
 }
 
+#[derive(Clone, PartialEq)]
 pub struct AppDirectory {
     pub has_key_file: bool,
     pub identity: Result<DirectoryIdentity, FileError>,
@@ -46,19 +48,29 @@ impl AppSources {
     pub(crate) fn list_directories(
         &self,
         held_paths: Vec<PathBuf>,
+        cache: &mut DirectoryCache,
     ) -> (Listing, Option<StartError>) {
-        let (mut paths, mut error) = (self.directories.clone(), None);
+        let named_paths = self.directories.iter();
+        let mut listing =
+            Vec::from_iter(named_paths.filter_map(|path| read_listed_path(path, false)));
+        let mut error = None;
         if let Some(directory) = self.parent_directory.clone() {
             let children = list_children(&directory).unwrap_or_else(|cause| {
                 error = Some(StartError::ListApps { directory, cause });
                 held_paths
             });
-            paths.extend(children.into_iter().filter(|path| has_key_file(path)));
+            listing.extend(cache.read_directories(children, |path| read_listed_path(path, true)));
         }
-        let paths = (paths.into_iter()).map(|path| path.canonicalize().unwrap_or(path));
-        let listing = paths.map(|path| (path.clone(), read_directory(&path)));
-        (listing.collect(), error)
+        (Listing::from_iter(listing), error)
     }
+}
+
+pub fn read_listed_path(path: &Path, needs_key_file: bool) -> Option<ListedDirectory> {
+    (!needs_key_file || has_key_file(path)).then(|| {
+        let path = path.canonicalize().unwrap_or_else(|_| path.to_owned());
+        let directory = read_directory(&path);
+        (path, directory)
+    })
 }
 
 fn read_directory(path: &Path) -> AppDirectory {

@@ -5,6 +5,7 @@ use crate::app_directories::{
     AppDirectory, AppSources, DirectoryIdentity, Listing, refuse_special_file,
 };
 use crate::context::GatewayContext;
+use crate::directory_cache::DirectoryCache;
 use crate::held_apps::HeldApp;
 use crate::preemption::Preemption;
 use crate::retrieval_budget::AppRetrievalBudget;
@@ -27,6 +28,7 @@ pub struct AppScanner {
     sources: AppSources,
     token_file: Option<PathBuf>,
     held_directories: BTreeMap<PathBuf, DirectoryIdentity>,
+    cache: DirectoryCache,
     /// The previous scan's, so that a lasting problem is logged once.
     warnings: BTreeSet<String>,
     /// The first scan may add hundreds of apps, so only later additions are logged.
@@ -45,6 +47,7 @@ impl AppScanner {
             sources: config.apps.clone(),
             token_file: config.token_file.clone(),
             held_directories: BTreeMap::new(),
+            cache: DirectoryCache::default(),
             warnings: BTreeSet::new(),
             is_first_scan: true,
         };
@@ -74,35 +77,44 @@ impl AppScanner {
 
     pub async fn run_scans(mut self, scan_requests: Arc<Notify>) {
         self.is_first_scan = false;
+        // The last listing, if all its directories are held.
+        let mut applied_listing = None;
         loop {
             let _ = tokio::time::timeout(SCAN_INTERVAL, scan_requests.notified()).await;
             let (listing, listing_error) = self.read_files().await;
-            let errors = self.apply_listing(&listing).await;
+            let errors = match applied_listing.as_ref() == Some(&listing) {
+                true => Vec::new(),
+                false => self.apply_listing(&listing).await,
+            };
             self.log_warnings(&listing, listing_error, &errors);
+            applied_listing = errors.is_empty().then_some(listing);
         }
     }
 
     /// Replaces the gateway's token, and lists the app directories.
-    async fn read_files(&self) -> (Listing, Option<StartError>) {
+    async fn read_files(&mut self) -> (Listing, Option<StartError>) {
         let (context, token_file) = (self.context.clone(), self.token_file.clone());
-        let sources = self.sources.clone();
+        let (sources, mut cache) = (self.sources.clone(), std::mem::take(&mut self.cache));
         let held_paths = self.held_directories.keys().cloned().collect();
         let job = get_system_environment().run_job(JobClass::Commit, move || {
             if let Some(token) = token_file.as_deref().map(read_gateway_token) {
                 *context.access.gateway_token.write() = token;
             }
-            sources.list_directories(held_paths)
+            (sources.list_directories(held_paths, &mut cache), cache)
         });
-        job.await
+        let result;
+        (result, self.cache) = job.await;
+        result
     }
 
     /// Returns an error for each directory that is not held.
     async fn apply_listing(&mut self, listing: &Listing) -> Vec<StartError> {
         self.update_held_apps(listing);
         let mut errors = Vec::new();
+        let copied_ids = find_copied_app_ids(listing);
         for (path, directory) in listing {
             match (self.held_directories.get(path), &directory.identity) {
-                (None, _) => errors.extend(self.add_app(listing, path, directory).await.err()),
+                (None, _) => errors.extend(self.add_app(&copied_ids, path, directory).await.err()),
                 (Some(held), Ok(identity)) if held != identity => {
                     errors.extend(self.replace_key(path, directory).await.err());
                 }
@@ -145,21 +157,16 @@ impl AppScanner {
         });
     }
 
-    /// Only the operator knows which of two copies has the current token and grant.
-    fn find_duplicate_app_id(&self, listing: &Listing, directory: &AppDirectory) -> Option<AppId> {
-        let get_app_id = |other: &AppDirectory| Some(other.identity.as_ref().ok()?.app_id);
-        let app_id = get_app_id(directory)?;
-        let copies = (listing.values()).filter(|other| get_app_id(other) == Some(app_id));
-        (copies.count() > 1 || self.context.apps.get_app(app_id).is_some()).then_some(app_id)
-    }
-
     async fn add_app(
         &mut self,
-        listing: &Listing,
+        copied_ids: &BTreeSet<AppId>,
         path: &Path,
         directory: &AppDirectory,
     ) -> Result<(), StartError> {
-        if let Some(app_id) = self.find_duplicate_app_id(listing, directory) {
+        // Only the operator knows which of two copies has the current token and grant.
+        if let Ok(DirectoryIdentity { app_id, .. }) = directory.identity
+            && (copied_ids.contains(&app_id) || self.context.apps.get_app(app_id).is_some())
+        {
             let directory = path.to_owned();
             return Err(StartError::DuplicateApp { directory, app_id });
         }
@@ -260,6 +267,15 @@ impl AppScanner {
         }
         self.warnings = warnings;
     }
+}
+
+/// The apps that have more than one directory in `listing`.
+fn find_copied_app_ids(listing: &Listing) -> BTreeSet<AppId> {
+    let mut seen_ids = BTreeSet::new();
+    (listing.values())
+        .filter_map(|directory| Some(directory.identity.as_ref().ok()?.app_id))
+        .filter(|app_id| !seen_ids.insert(*app_id))
+        .collect()
 }
 
 async fn open_app(

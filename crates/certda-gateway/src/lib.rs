@@ -18,6 +18,7 @@ mod body_digest;
 mod budget;
 mod config;
 mod context;
+mod directory_cache;
 mod download;
 mod error;
 mod half_close;

@@ -12,7 +12,7 @@ const MAX_TOKEN_FILE_BYTES: u64 = 64 << 10;
 
 /// The secret that authorizes writes. Only its hash is kept: `blake3::Hash` compares in constant
 /// time, and hashing hides the token's length.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct BearerToken(blake3::Hash);
 
 impl BearerToken {
@@ -30,7 +30,7 @@ impl BearerToken {
 
 /// The token of an app or of the gateway. Each variant but `Disabled` requires a token, and only
 /// `Valid` matches one.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub enum Token {
     /// The operator has chosen to have none.
     Disabled,

@@ -15,7 +15,7 @@ use crate::{
     Disk, EarlyExpiredCertificate, EncodedRecord, FragmentInfo, LogPosition, OpenedStore,
     StoreError, StoreStatistics, index::Index,
 };
-use certda_core::{AppState, BlobId, Codec, Network, Record, Timestamp, ValidatorIndex};
+use certda_core::{BlobId, Codec, Network, Record, Timestamp, ValidatorIndex};
 use parking_lot::{Mutex, RwLock};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::{io, sync::Arc};
@@ -100,9 +100,7 @@ impl Store {
         remove_temporary_files(&*disk)?;
         let files = SegmentFiles::open(disk.clone(), owner);
         let index = recover_index(&*disk, &files, network, owner, &mut mark)?;
-        let apps = (index.apps.iter())
-            .map(|(app_id, state)| (*app_id, AppState::clone(state)))
-            .collect();
+        let apps = index.apps.copy_states();
         let lock_loss = mark.lock_loss.clone();
         let record_count = index.progress.cursor.counts.record_count;
         let is_first_open = record_count == 0 && index.segments.is_empty() && lock_loss.is_none();

@@ -55,7 +55,7 @@ impl Index {
         let timestamp = certificate.timestamp;
         // Nothing is indexed beyond the head, so the usual case needs no lookup.
         let is_new_head =
-            (self.apps.get(&header.app_id)).is_none_or(|app| app.is_new_head(certificate));
+            (self.apps.get_state(header.app_id)).is_none_or(|app| app.is_new_head(certificate));
         let is_latest = is_new_head
             || self
                 .tables

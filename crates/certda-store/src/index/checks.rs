@@ -81,7 +81,7 @@ impl Index {
                 Record::Certificate(certificate) => {
                     // A replay skipped such a head, so only an append can add it to the app's state.
                     let is_new_head = certificate.subject.state_header().is_some()
-                        && (self.apps.get(&certificate.subject.app_id()))
+                        && (self.apps.get_state(certificate.subject.app_id()))
                             .is_none_or(|app| app.is_new_head(certificate));
                     let key = CertificateKey::from_certificate(certificate);
                     !is_new_head && self.locate_certificate(&key)?.is_none()

@@ -1,6 +1,7 @@
 //! Everything derived from the log, and its checkpoints.
 
 mod agreement;
+mod app_table;
 mod apps;
 mod blobs;
 mod certificates;
@@ -24,8 +25,9 @@ use crate::error::{is_disk_full, report_corrupt_index};
 use crate::log::segment::SegmentInfo;
 use crate::log::{CommittedRecord, Location, LogCursor, RecordSummary, SegmentId};
 use crate::retention::{ExpiryClock, Retention};
+use app_table::AppTable;
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{AppId, AppState, Bucket, BucketSummary, Record, Timestamp, apply_to_apps};
+use certda_core::{Bucket, BucketSummary, Record, Timestamp};
 use checks::PendingChecks;
 use moved_segments::MovedSegment;
 use overlay::{Overlay, decode_value};
@@ -69,7 +71,7 @@ pub(crate) struct Index {
     moved_segments: BTreeMap<SegmentId, MovedSegment>,
     /// Tells this log from another in the markers of segment directories. `None` if it never had one.
     pub log_id: Option<u64>,
-    pub apps: BTreeMap<AppId, Box<AppState>>,
+    pub apps: AppTable,
     pub usage: UsageCounters,
     /// The checkpoint that `load` read covers every segment below this.
     pub loaded_segment_id: SegmentId,
@@ -87,7 +89,6 @@ pub(crate) struct Index {
     is_horizon_checked: bool,
     retention: Option<Retention>,
     changed_segments: BTreeSet<SegmentId>,
-    changed_apps: BTreeSet<AppId>,
     /// The leaves whose summaries, and those of their ancestors, are stale.
     changed_leaves: BTreeSet<Bucket>,
     /// The summaries below the buckets that changed last. Every update and comparison reads those.
@@ -115,7 +116,7 @@ impl Index {
             segments: BTreeMap::new(),
             moved_segments: BTreeMap::new(),
             log_id: None,
-            apps: BTreeMap::new(),
+            apps: AppTable::default(),
             usage: UsageCounters::default(),
             loaded_segment_id: 0,
             loaded_version: 1,
@@ -126,7 +127,6 @@ impl Index {
             is_horizon_checked: false,
             retention,
             changed_segments: BTreeSet::new(),
-            changed_apps: BTreeSet::new(),
             changed_leaves: BTreeSet::new(),
             cached_children: BTreeMap::new(),
             has_saved_leaves: false,
@@ -153,14 +153,16 @@ impl Index {
         index
             .tables
             .visit_range(&[keys::APPS], &[keys::APPS + 1], |key, value| {
-                let (app_id, state) = apps::decode_app(value)?;
-                index.changed_apps.extend(is_version_1.then_some(app_id));
-                index
-                    .apps
-                    .extend((keys::decode_id(key)? == app_id.0).then(|| (app_id, Box::new(state))));
+                let (app_id, _) = apps::decode_app(value)?;
+                if keys::decode_id(key)? == app_id.0 {
+                    index.apps.insert_idle(app_id, value);
+                    if is_version_1 {
+                        index.apps.change_state(app_id);
+                    }
+                }
                 Ok(())
             })?;
-        let (found_count, expected_count) = (index.apps.len(), index.progress.app_count);
+        let (found_count, expected_count) = (index.apps.count_apps(), index.progress.app_count);
         if found_count as u64 != expected_count {
             let cause = format_args!("it has {found_count} of {expected_count} apps");
             return Err(report_corrupt_index(cause));
@@ -230,7 +232,7 @@ impl Index {
     }
 
     pub fn update_app(&mut self, record: &Record) {
-        (self.changed_apps).extend(apply_to_apps(&mut self.apps, record));
+        self.apps.apply_record(record);
     }
 
     /// Records that the clocks of a quorum have reached `timestamp`.
@@ -321,14 +323,9 @@ impl Index {
     pub fn begin_checkpoint(&mut self) -> io::Result<Arc<Changes>> {
         self.defer_summaries()?;
         self.save_changed_leaves();
-        for app_id in mem::take(&mut self.changed_apps) {
-            if let Some(state) = self.apps.get(&app_id) {
-                (self.tables).put_bytes(
-                    keys::encode_app_key(app_id),
-                    apps::encode_app(app_id, state),
-                );
-            }
-        }
+        (self.apps).save_changes(|app_id, entry| {
+            self.tables.put_bytes(keys::encode_app_key(app_id), entry)
+        });
         for segment_id in mem::take(&mut self.changed_segments) {
             let key = keys::encode_segment_key(segment_id);
             match self.segments.get(&segment_id) {
@@ -337,7 +334,7 @@ impl Index {
             }
         }
         self.save_checks();
-        self.progress.app_count = self.apps.len() as u64;
+        self.progress.app_count = self.apps.count_apps() as u64;
         self.tables
             .put_bytes(keys::CHECKPOINT_KEY.into(), seal_value(&self.progress));
         Ok(self.tables.freeze_changes())

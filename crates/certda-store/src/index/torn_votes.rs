@@ -8,7 +8,10 @@ use std::io;
 impl Index {
     /// Call it before `record` is folded. An earlier vote for the same subject may have left the process.
     pub fn is_first_vote(&self, record: &Record) -> bool {
-        let state = record.app_id().and_then(|app_id| self.apps.get(&app_id));
+        let state = record
+            .app_id()
+            .and_then(|app_id| self.apps.get_state(app_id));
+        let state = state.as_deref();
         match record {
             Record::Lock(lock) if lock.kind == LockKind::Own => state
                 .and_then(|state| state.locks.find_lock(lock.header()))
@@ -30,9 +33,8 @@ impl Index {
             }
             Record::Lock(lock) if self.is_never_stored(lock.header().blob_id)? => {
                 let header = lock.header();
-                if let Some(state) = self.apps.get_mut(&header.app_id) {
+                if let Some(state) = self.apps.change_state(header.app_id) {
                     state.locks.disown_lock(header);
-                    self.changed_apps.insert(header.app_id);
                 }
             }
             _ => {}
