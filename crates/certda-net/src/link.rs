@@ -24,8 +24,8 @@ use certda_core::{
 };
 use parking_lot::Mutex;
 use rustix::event::epoll::EventFlags;
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -48,6 +48,8 @@ const MAX_DEFERRED_BYTES: usize = 12 << 10;
 const MAX_QUEUED_LARGE_FRAMES: usize = 4;
 /// Holds a burst of 1,000 fragments of 16 KB, as a gateway sends them.
 const MIN_QUEUE_BYTES: usize = 16 << 20;
+/// Further apps prove their keys with their first request on each connection, so that idle ones delay no other.
+const EAGER_APP_COUNT: u16 = 512;
 
 /// What the links of one pool share.
 pub(crate) struct PoolContext {
@@ -106,6 +108,8 @@ struct LinkState {
     intent_cache: IntentCache,
     calls: PendingCalls,
     credentials: BTreeMap<Option<AppId>, IndexedCredential>,
+    /// The apps beyond `EAGER_APP_COUNT` that have a request on this connection, and so prove their keys on it.
+    requested_apps: BTreeSet<AppId>,
     backoff: Duration,
     task_waker: Option<Waker>,
     /// Met by the poller. The task ends with it.
@@ -152,7 +156,9 @@ impl Link {
             credential,
             app_index,
         };
-        if let Phase::Connected(connection) = &mut state.phase {
+        if let Phase::Connected(connection) = &mut state.phase
+            && needs_proof(&credential, &state.requested_apps)
+        {
             connection.queue_authentication(credential.clone(), &mut state.queue);
             state.wake_task();
         }
@@ -392,7 +398,9 @@ impl Link {
         self.context.poller.schedule.start_silence_checks();
         let mut requests = std::mem::take(&mut state.queue);
         for credential in state.credentials.values() {
-            connection.queue_authentication(credential.clone(), &mut state.queue);
+            if needs_proof(credential, &state.requested_apps) {
+                connection.queue_authentication(credential.clone(), &mut state.queue);
+            }
         }
         state.queue.append_queue(&mut requests);
         state.phase = Phase::Connected(Box::new(connection));
@@ -468,10 +476,24 @@ impl RequestFrame {
     /// Runs under the lock, so that the result agrees with the frames queued before. It must be queued.
     fn finish_encoding(mut self, state: &mut LinkState) -> Vec<u8> {
         let app_index = state.get_app_index(self.app_id);
+        if app_index.0 > EAGER_APP_COUNT
+            && (self.app_id).is_some_and(|app_id| state.requested_apps.insert(app_id))
+            && let Phase::Connected(connection) = &mut state.phase
+            && let Some(credential) = state.credentials.get(&self.app_id)
+        {
+            connection.queue_authentication(credential.clone(), &mut state.queue);
+        }
         (state.intent_cache).compress_payload(app_index, &mut self.bytes, RequestHeader::BYTES);
         RequestHeader::overwrite_fields(&mut self.bytes, app_index);
         self.bytes
     }
+}
+
+/// Whether a connection proves `credential` without waiting for a further request.
+fn needs_proof(credential: &IndexedCredential, requested_apps: &BTreeSet<AppId>) -> bool {
+    credential.app_index.0 <= EAGER_APP_COUNT
+        || get_principal_key(&credential.credential.principal)
+            .is_some_and(|app_id| requested_apps.contains(&app_id))
 }
 
 impl LinkState {
@@ -569,6 +591,7 @@ impl Drop for LinkTask {
         };
         (state.queue, state.deferred_frames, state.flush_deadline) = Default::default();
         (state.task_waker, state.error, state.intent_cache) = Default::default();
+        state.requested_apps.clear();
         let calls = std::mem::take(&mut state.calls);
         drop(state);
         for call in calls.into_values() {

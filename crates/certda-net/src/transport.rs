@@ -24,7 +24,7 @@ pub enum CallError {
 
 /// Requests to one validator are delivered in the order of the calls, or not at all.
 pub trait Transport: Send + Sync + 'static {
-    /// Proves `credential` on every connection, present and future, before any later request.
+    /// Proves `credential` on every connection, present and future, before any later request of its principal.
     fn add_credential(&self, credential: Credential);
 
     /// Queues `request` before it returns. The future has no timeout, and dropping it discards the

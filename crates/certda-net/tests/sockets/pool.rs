@@ -133,6 +133,32 @@ async fn three_hundred_apps_share_one_connection() {
 }
 
 #[tokio::test]
+async fn of_many_apps_the_idle_ones_are_not_proved_and_each_can_write_after_a_reconnection() {
+    let fixture = Fixture::start();
+    let pool = fixture.create_pool();
+    let credentials = (0..2000).map(|index| fixture.create_credential(index, &create_admin_key()));
+    let requests = Vec::from_iter(credentials.map(|credential| {
+        pool.add_credential(credential.clone());
+        create_app_request(&credential)
+    }));
+    for connection_count in 1..=2 {
+        // The first request is queued while the link connects, and the others after that.
+        for index in [1999, 1998, 1999, 0] {
+            let mut result = pool.call(VALIDATOR, &requests[index]).await;
+            while connection_count == 2 && matches!(result, Err(CallError::Unreachable { .. })) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+                result = pool.call(VALIDATOR, &requests[index]).await;
+            }
+            assert_eq!(result, Ok(Response::Done));
+        }
+        let frame_count = fixture.service.admitted_frames.lock().len();
+        assert!(frame_count < connection_count * 530, "{frame_count} frames");
+        let oversized_request = create_echo_request(MAX_FRAME_BYTES).0;
+        assert!(pool.call(VALIDATOR, &oversized_request).await.is_err());
+    }
+}
+
+#[tokio::test]
 async fn call_reports_why_its_authentication_was_refused() {
     let fixture = Fixture::start();
     let pool = fixture.create_pool();

@@ -7,7 +7,7 @@ use certda_net::ConnectionOwner;
 use std::sync::Arc;
 
 /// Bounds the apps that one gateway proves on one connection.
-const MAX_APP_COUNT: usize = 16_384;
+const MAX_APP_COUNT: usize = 32_768;
 
 /// An app, and the highest of its keys that the connection has proved.
 #[derive(Clone)]
