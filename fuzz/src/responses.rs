@@ -53,7 +53,7 @@ fn check_app_state(state: &AppState) {
         .locks
         .clone()
         .apply_head(&FIXTURE.blocks[0].signed_header.header);
-    let _ = (state.equivocation).map(|proof| proof.verify(FIXTURE.network.id()));
+    let _ = (state.equivocation.as_deref()).map(|proof| proof.verify(FIXTURE.network.id()));
 }
 
 /// A takeover decides on any promise, and adopts only a genuine head.
@@ -105,7 +105,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         attested: AttestedHeaders::EMPTY,
         debt: None,
         intents: Intents::EMPTY,
-        equivocation: Some(FIXTURE.equivocation),
+        equivocation: Some(Box::new(FIXTURE.equivocation)),
     };
     let subject = FIXTURE.blob_certificate.subject;
     let vote_key = ValidatorKeys::from_seed([1; 32]).vote_key;

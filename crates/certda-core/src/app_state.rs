@@ -18,8 +18,8 @@ pub struct AppState {
     /// The state certificate with the highest sequence.
     pub head: Option<Certificate>,
     pub locks: Locks,
-    /// The first equivocation seen of the key in force.
-    pub equivocation: Option<EquivocationProof>,
+    /// The first equivocation seen of the key in force. It is boxed, since it is large and rare.
+    pub equivocation: Option<Box<EquivocationProof>>,
     /// From format versions 2 and 3. Only headers signed later get a vote.
     pub fence: Option<Timestamp>,
     /// The highest one, which is at least that of every lock, round and intent.
@@ -79,6 +79,7 @@ impl AppState {
             grant: self.grant.clone(),
             head: self.head.clone(),
             locks: self.locks.clone(),
+            equivocation: self.equivocation.clone(),
             unresolved: UnresolvedVotes::EMPTY,
             attested: AttestedHeaders::EMPTY,
             debt: None,
@@ -358,7 +359,7 @@ impl AppState {
             Record::Grant(grant) => self.apply_grant(grant, GrantStanding::FIRST),
             Record::RankedGrant { grant, standing } => self.apply_grant(grant, *standing),
             Record::Equivocation(proof) if self.is_new_equivocation(proof) => {
-                self.equivocation = Some(*proof);
+                self.equivocation = Some(Box::new(*proof));
             }
             Record::Fence { timestamp, .. } => {
                 self.fence = self.fence.max(Some(*timestamp));
@@ -407,7 +408,9 @@ impl AppState {
 
     fn apply_lock(&mut self, lock: Lock) {
         if self.is_new_lock(&lock) {
-            self.equivocation = self.equivocation.or(self.find_equivocation(&lock.proposal));
+            if self.equivocation.is_none() {
+                self.equivocation = self.find_equivocation(&lock.proposal).map(Box::new);
+            }
             self.locks.insert_lock(lock);
         }
     }

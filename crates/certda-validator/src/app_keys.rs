@@ -10,10 +10,16 @@ use tokio::time::Instant;
 /// No quota pays for the sync and the forwarding of a delegation.
 const DELEGATIONS_PER_SECOND: u64 = 1;
 const DELEGATION_BURST: Duration = Duration::from_secs(2);
+/// An app gets a table for its key once it signs this often within `SIGNATURE_WINDOW`. The tables are
+/// limited, and would otherwise go to the first apps that sign at all.
+const TABLE_SIGNATURE_COUNT: u32 = 4;
+const SIGNATURE_WINDOW: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(crate) struct AppKeys {
     app_table: OnceLock<Box<SignerTable>>,
+    /// The start of the current window and its signatures, until the app has a table.
+    recent_signatures: Mutex<Option<(Instant, u32)>>,
     /// Empty for an app that has never delegated, whose requests therefore take no lock here.
     writer_keys: OnceLock<Box<Mutex<WriterKeys>>>,
 }
@@ -64,9 +70,18 @@ impl AppKeys {
         Ok(())
     }
 
-    /// Builds the table at the first call, so that an app that only connects takes none.
-    pub fn get_app_table(&self, app_id: AppId) -> &SignerTable {
-        (self.app_table).get_or_init(|| Box::new(SignerTable::from_app_key(app_id)))
+    /// Called for each signature. `None` for an app that has never signed often.
+    pub fn get_app_table(&self, app_id: AppId) -> Option<&SignerTable> {
+        if self.app_table.get().is_none() {
+            let (mut recent, now) = (self.recent_signatures.lock(), Instant::now());
+            recent.take_if(|(started_at, _)| now - *started_at > SIGNATURE_WINDOW);
+            let (_, count) = recent.get_or_insert((now, 0));
+            *count += 1;
+            if *count < TABLE_SIGNATURE_COUNT {
+                return None;
+            }
+        }
+        Some((self.app_table).get_or_init(|| Box::new(SignerTable::from_app_key(app_id))))
     }
 
     /// Verifies `delegation`, unless it is the last one that was verified.
@@ -87,5 +102,21 @@ impl AppKeys {
         )?);
         self.get_writer_keys().lock().table = Some(table.clone());
         Ok(table)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_app_that_signs_often_gets_a_table_and_it_keeps_it() {
+        let (keys, app_id) = (AppKeys::default(), AppId([1; 32]));
+        let mut results = Vec::new();
+        for interval_s in [5, 5, 5, 5, 5, 50, 1, 1, 1, 50] {
+            tokio::time::sleep(Duration::from_secs(interval_s)).await;
+            results.push(keys.get_app_table(app_id).is_some());
+        }
+        assert_eq!(results, [[false; 8].as_slice(), &[true; 2]].concat());
     }
 }

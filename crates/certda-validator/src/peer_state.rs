@@ -243,7 +243,7 @@ fn list_new_records(
         .filter(|grant| own.may_be_new_grant(grant));
     let delegation = (reported.delegation).filter(|delegation| own.is_new_delegation(delegation));
     let locks = own.list_adoptable_locks(&reported.locks, kind);
-    let equivocation = (reported.equivocation)
+    let equivocation = (reported.equivocation.as_deref().copied())
         .filter(|proof| own.is_new_equivocation(proof) && proof.is_fork_attempt());
     let intent_records = own.list_intent_records(&reported.intents);
     let is_adoptable = |record: &Record| match record {

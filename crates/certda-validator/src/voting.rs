@@ -81,7 +81,7 @@ impl Validator {
     ) -> Result<VerifiedBody, Refusal> {
         let (app_id, keys) = (account.app_id, &account.keys);
         match body.get_signature().and_then(|own| own.delegation.as_ref()) {
-            None => self.verify_body(body, Some(keys.get_app_table(app_id))),
+            None => self.verify_body(body, keys.get_app_table(app_id)),
             Some(delegation) => {
                 let table = keys.get_writer_table(app_id, self.network.id(), delegation)?;
                 self.verify_body(body, Some(&table))

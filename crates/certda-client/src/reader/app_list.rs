@@ -61,7 +61,7 @@ impl Reader {
                 .repeat_across_epochs(|| retry_read(self.client.timeout, read))
                 .await?;
             let end = pages.ends.first().copied().unwrap_or(PageEnd::Unbounded);
-            let verifier = self.create_verifier();
+            let verifier = (self.create_verifier()).with_head_cache(self.listed_heads.clone());
             let page = self.run_compute_job(move |_| pages.merge_apps(verifier, end, usize::MAX));
             let previous_count = apps.len();
             apps.extend(page.await);
@@ -98,7 +98,7 @@ impl Reader {
             return Err(poll.describe_missing_quorum(pages.ends.len()));
         };
         let covers_correct_page = pages.covers_correct_page(thresholds);
-        let verifier = self.create_verifier();
+        let verifier = (self.create_verifier()).with_head_cache(self.listed_heads.clone());
         let apps = self.run_compute_job(move |_| pages.merge_apps(verifier, end, limit));
         match apps.await {
             apps if apps.is_empty() && !covers_correct_page => Err(ReadError::Unavailable {

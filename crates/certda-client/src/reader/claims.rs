@@ -1,5 +1,6 @@
 //! Verifies what validators claim, at a cost that faulty ones cannot multiply.
 
+use super::head_cache::HeadCache;
 use crate::old_certificates::OldClaims;
 use certda_core::{
     AppGrant, AppId, Certificate, Epoch, GrantStanding, Network, StateProposal, ValidatorIndex,
@@ -19,6 +20,7 @@ pub(super) type Claim<T> = (ValidatorIndex, T);
 pub(super) struct ClaimVerifier {
     network: Arc<Network>,
     faulty_validators: BTreeSet<ValidatorIndex>,
+    head_cache: Option<Arc<HeadCache>>,
 }
 
 impl ClaimVerifier {
@@ -26,7 +28,13 @@ impl ClaimVerifier {
         Self {
             network,
             faulty_validators: BTreeSet::new(),
+            head_cache: None,
         }
+    }
+
+    pub fn with_head_cache(mut self, head_cache: Arc<HeadCache>) -> Self {
+        self.head_cache = Some(head_cache);
+        self
     }
 
     pub fn network(&self) -> &Arc<Network> {
@@ -60,9 +68,13 @@ impl ClaimVerifier {
                 own.timestamp,
             ))
         });
+        let head_cache = self.head_cache.clone();
         self.find_valid(&certificates, |network, certificate| {
             get_sequence(app_id, certificate)?;
-            certificate.clone().verify(network).ok()
+            match &head_cache {
+                Some(cache) => cache.verify_head(network, certificate),
+                None => certificate.clone().verify(network).ok(),
+            }
         })
     }
 

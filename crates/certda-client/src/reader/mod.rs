@@ -26,6 +26,7 @@ mod expired_locks;
 mod fetch;
 mod fragment_check;
 mod head;
+mod head_cache;
 mod holder_order;
 mod old_states;
 mod pending_headers;
@@ -107,6 +108,7 @@ pub struct Reader {
     state_ranking: Arc<Ranking>,
     /// The largest blob of the latest fetch, which sizes the first requests of the next.
     blob_size_estimate: Arc<Mutex<Option<usize>>>,
+    listed_heads: Arc<head_cache::HeadCache>,
     clock_sample: Arc<Mutex<Option<ClockSample>>>,
     resize_reservation: Option<Arc<dyn Fn(u64) -> bool + Send + Sync>>,
     permit: Option<Arc<dyn Send + Sync>>,
@@ -124,6 +126,7 @@ impl Reader {
             fragment_ranking: Arc::new(Ranking::new(thresholds)),
             state_ranking: Arc::new(Ranking::new(thresholds)),
             blob_size_estimate: Arc::default(),
+            listed_heads: Arc::default(),
             clock_sample: Arc::default(),
             resize_reservation: None,
             permit: None,

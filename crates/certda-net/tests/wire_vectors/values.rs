@@ -187,10 +187,10 @@ pub fn create_app_state() -> AppState {
         delegation: Some(DELEGATION),
         unresolved: UnresolvedVotes::EMPTY,
         attested: AttestedHeaders::EMPTY,
-        equivocation: Some(EquivocationProof {
+        equivocation: Some(Box::new(EquivocationProof {
             first: create_signed_header(0x52),
             second: create_signed_header(0x53),
-        }),
+        })),
     }
 }
 

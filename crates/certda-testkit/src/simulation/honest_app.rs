@@ -340,7 +340,10 @@ impl HonestApp {
 
     pub async fn check_accusations(&self) {
         let states = list_app_states(&self.world, self.key.app_id()).await;
-        if let Some(proof) = states.iter().find_map(|state| state.equivocation) {
+        if let Some(proof) = states
+            .iter()
+            .find_map(|state| state.equivocation.as_deref())
+        {
             (self.world).report_violation("honest_app_accused", format!("{proof:?}"));
         }
     }

@@ -24,10 +24,10 @@ pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exc
                 }
                 1 => state.head = Some(forge_certificate(network, Subject::State(first), now)),
                 2 => {
-                    state.equivocation = Some(EquivocationProof {
+                    state.equivocation = Some(Box::new(EquivocationProof {
                         first: forge_lock(network, first, now),
                         second: forge_lock(network, second, now),
-                    });
+                    }));
                 }
                 _ => *state = AppState::default(),
             }
