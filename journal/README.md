@@ -75,6 +75,7 @@ at its own time. [docs/](../docs) describes the present.
 | [usage-counters.md](usage-counters.md) | Counting each app's blobs and bytes |
 | [restore-detection.md](restore-detection.md) | Telling a restore from a change of metadata |
 | [several-disks.md](several-disks.md) | Segments in several directories |
+| [many-apps.md](many-apps.md) | The memory and the gateway's work for 30,000 apps |
 | [relocation.md](relocation.md) | Disk space after a refill |
 | [repair.md](repair.md) | Repair: what is compared, and who decodes |
 | [background-work.md](background-work.md) | Background work beside nominal load |

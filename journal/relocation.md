@@ -56,6 +56,8 @@ With that change, the same check passed on the same disks, whose use peaked at 2
 
 - A disk that is nearly full cannot relocate, and waits for whole segments to expire.
 - The free space is measured once a second, so with under 40 MiB left, consecutive relocations can still fill the disk.
+- On saturated cores it once moved only 6 MB/s. Steps that grow with their wait, and a normal priority, were built and dropped: beside 24 busy loops on two cores,
+  all variants copied about 600 records a second, so that test did not reproduce the problem.
 - The rate is fixed at 8 times the nominal ingest. A validator with a higher ingest frees the space late.
 
 ## Findings of the [reviews](independent-reviews.md)

@@ -46,6 +46,24 @@ The price is that the data directory's disk takes the whole ingest, as it does w
 
 `tests/store/directory_crashes.rs` fails each write of a transfer in turn, on each of three disks, and then cuts the power.
 
+## Measurements
+
+Four validator processes each had three XFS images of 500, 500 and 1,500 MB in memory, on a busy 32-core machine. 20 apps posted 200 KiB a second each for 280 s.
+The steps were those of the runbook, without systemd. All 5,600 writes succeeded, the slowest in 92 ms, and all four validators held every blob at the end.
+
+| Event, one validator at a time | Noticed after | `ready` again after a further |
+|---|---|---|
+| `xfs_io shutdown`, then a new disk without a restart | 1 s | 2 s, with 1,511 fragments repaired |
+| Unmounted at a start. The mount point stayed empty | At once | 9 s |
+| `fsfreeze` | 30 s | 3 s |
+| A retirement | | Nothing was lost |
+| An empty data directory | The start failed | With `--recover`, it kept the other disk's segments |
+
+The three directories ended 19, 20 and 26% full on the first validator, and 22, 30 and 33% on the second.
+
+The longest history so far was 10 million blobs. Ten times that needs 83 GB and did not fit, so `scripts/bench-history` ran on 24.1 million, in one directory in memory.
+The validator peaked at 105, 94 and 96 MiB, and voted 1.8, 1.6 and 4.5 s after `kill -9`, at a load average of up to 750. 60,000 segments were not tried.
+
 ## What remains
 
 - Reads of a stalled directory occupy the read threads until it counts as failed, after 30 s. A directory that stalls at a start blocks the start.
