@@ -26,6 +26,18 @@ impl Health {
     }
 }
 
+/// Empty while nothing is being restored.
+fn describe_repair_rate(fragments_per_second: f64, backlog: u64) -> String {
+    let seconds = (backlog as f64 / fragments_per_second).ceil();
+    let remaining = match seconds {
+        _ if !seconds.is_finite() => return String::new(),
+        ..120.0 => format!("{seconds} s"),
+        ..7200.0 => format!("{:.0} min", seconds / 60.0),
+        _ => format!("{:.1} h", seconds / 3600.0),
+    };
+    format!(", {fragments_per_second:.1} a second, about {remaining} left")
+}
+
 impl Validator {
     pub fn get_status(&self) -> ValidatorStatus {
         let statistics = self.store.get_statistics();
@@ -146,8 +158,9 @@ impl Validator {
         }
         let completed_count = self.metrics.repaired_fragments.get();
         let total_count = completed_count + repair_backlog;
+        let estimate = describe_repair_rate(self.metrics.update_repair_rate(), repair_backlog);
         RecoveryProgress {
-            reason: format!("restoring fragments: {completed_count} of {total_count}"),
+            reason: format!("restoring fragments: {completed_count} of {total_count}{estimate}"),
             completed_count,
             total_count,
         }
@@ -182,6 +195,23 @@ impl Validator {
                 }
             }
             logged = current;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_remaining_time_has_a_unit_that_fits_it() {
+        for (rate, backlog, expected) in [
+            (0.0, 5, ""),
+            (0.2, 5, ", 0.2 a second, about 25 s left"),
+            (100.0, 60_000, ", 100.0 a second, about 10 min left"),
+            (6000.0, 362_880_000, ", 6000.0 a second, about 16.8 h left"),
+        ] {
+            assert_eq!(describe_repair_rate(rate, backlog), expected);
         }
     }
 }
