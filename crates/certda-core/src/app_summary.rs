@@ -2,9 +2,12 @@
 //!
 //! A busy app always has locks and intents that differ between validators, and that its next
 //! certificate ends. So a validator that already votes compares summaries in its full pass (S9), and
-//! downloads only the states that it has not overtaken.
+//! downloads only the states that it has not overtaken. An abandoned write gets no certificate for a long
+//! time, so such a state has a hash, and is downloaded from only one of the peers that have it.
 
-use crate::{AppId, AppState, BootId, KeyRank, List, RoundNonce, WriterRound};
+use crate::{
+    AppId, AppState, BootId, Intents, KeyRank, List, RoundNonce, WriterRound, hash_with_domain,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The key, the number and the nonce of a [`WriterRound`], which order the rounds of one app.
@@ -19,6 +22,8 @@ pub struct AppSummary {
     pub round: Option<RoundRank>,
     pub mark_round: Option<RoundRank>,
     pub has_equivocation: bool,
+    /// That of [`hash_pending_state`].
+    pub pending_hash: Option<[u8; 32]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,8 +39,28 @@ fn get_round_rank(round: WriterRound) -> RoundRank {
     (round.get_key_rank(), round.number, round.nonce)
 }
 
+/// The hash of all that a validator with no sign of loss may adopt from `state`, if that has a lock
+/// or a confirmed intent.
+pub fn hash_pending_state(state: &AppState) -> Option<[u8; 32]> {
+    let Intents {
+        round,
+        accepted,
+        mark,
+    } = &state.intents;
+    let confirmed = Vec::from_iter(accepted.iter().filter(|intent| intent.is_confirmed()));
+    (state.locks.iter().next().is_some() || !confirmed.is_empty())
+        .then(|| hash_with_domain("certda/pending-state", &(state, round, mark, confirmed)))
+}
+
 impl AppSummary {
     pub fn from_state(state: &AppState) -> Self {
+        Self {
+            pending_hash: hash_pending_state(state),
+            ..Self::without_hash(state)
+        }
+    }
+
+    fn without_hash(state: &AppState) -> Self {
         let confirmed = (state.intents.accepted.iter()).filter(|intent| intent.is_confirmed());
         let headers = (state.head_header().into_iter())
             .chain(state.locks.iter().map(|lock| lock.header()))
@@ -47,12 +72,13 @@ impl AppSummary {
             round: state.intents.round.map(get_round_rank),
             mark_round: (state.intents.mark).map(|mark| get_round_rank(mark.round)),
             has_equivocation: state.equivocation.is_some(),
+            pending_hash: None,
         }
     }
 
     /// Whether `own`, with no sign of loss, would adopt nothing from the summarized state.
     pub fn is_covered_by(&self, own: &AppState) -> bool {
-        let own_summary = Self::from_state(own);
+        let own_summary = Self::without_hash(own);
         self.last_sequence <= own.head_header().map(|header| header.sequence)
             && self.grant_serial_number <= own_summary.grant_serial_number
             && self.key_rank <= own_summary.key_rank

@@ -7,20 +7,59 @@ use crate::tuning::SUBMISSION_POLL_INTERVAL;
 use crate::validator::Validator;
 use certda_core::{
     AppId, AppSummariesPage, AppSummary, BootId, List, LockKind, MAX_LIST_LENGTH, Refusal, Request,
-    Response, ValidatorIndex,
+    Response, ValidatorIndex, hash_pending_state,
 };
+use std::collections::BTreeMap;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
+
+/// A page ends with the app that takes it past this many locks and intents, which are hashed while
+/// no vote can be decided.
+const MAX_PAGE_PENDING_COUNT: usize = 2048;
+/// Correct peers differ in how far each abandoned write got, which makes a few states.
+const MAX_MERGED_STATE_COUNT: usize = 16;
+
+/// The hashes of each app's pending states that one pass has merged. To skip such a state at a later
+/// peer is the same as if that peer had answered at the earlier time, which is in the pass too.
+#[derive(Default)]
+pub(crate) struct MergedStates(parking_lot::Mutex<BTreeMap<AppId, Vec<[u8; 32]>>>);
+
+impl MergedStates {
+    fn insert_hashes(&self, hashes: Vec<(AppId, [u8; 32])>) {
+        let mut apps = self.0.lock();
+        for (app_id, hash) in hashes {
+            let merged = apps.entry(app_id).or_default();
+            if merged.len() < MAX_MERGED_STATE_COUNT && !merged.contains(&hash) {
+                merged.push(hash);
+            }
+        }
+    }
+
+    fn remove_merged_summaries(&self, summaries: &mut Vec<(AppId, AppSummary)>) {
+        let apps = self.0.lock();
+        summaries.retain(|(app_id, summary)| {
+            (apps.get(app_id).zip(summary.pending_hash))
+                .is_none_or(|(merged, hash)| !merged.contains(&hash))
+        });
+    }
+}
 
 impl Validator {
     pub(crate) fn list_app_summaries(&self, after: Option<AppId>) -> Result<Response, Refusal> {
         self.check_has_locks()?;
         let apps = self.log.lock_apps();
-        let mut remaining = (apps.list_admitted(after))
-            .map(|(app_id, state)| (*app_id, AppSummary::from_state(state)));
+        let mut remaining = apps.list_admitted(after);
+        let (mut summaries, mut pending_count) = (Vec::new(), 0);
+        while summaries.len() < MAX_LIST_LENGTH
+            && pending_count < MAX_PAGE_PENDING_COUNT
+            && let Some((app_id, state)) = remaining.next()
+        {
+            pending_count += state.locks.iter().count() + state.intents.accepted.len();
+            summaries.push((*app_id, AppSummary::from_state(state)));
+        }
         Ok(Response::AppSummaries(AppSummariesPage {
             boot_id: self.boot_id,
-            apps: List(remaining.by_ref().take(MAX_LIST_LENGTH).collect()),
+            apps: List(summaries),
             has_more: remaining.next().is_some(),
         }))
     }
@@ -31,6 +70,7 @@ impl Validator {
         peer: ValidatorIndex,
         after: Option<AppId>,
         merge_lock: &Mutex<()>,
+        merged_states: &MergedStates,
     ) -> Result<BootId, PeerError> {
         let mut cursor = PageCursor::new(after);
         loop {
@@ -41,8 +81,9 @@ impl Validator {
                 return Err(PeerError::UnexpectedResponse);
             };
             cursor.advance_past_page(page.boot_id, &page.apps.0, page.has_more)?;
-            let app_ids = self.wait_for_coverage(page.apps.0).await;
-            (self.merge_selected_apps(peer, page.boot_id, &app_ids, merge_lock)).await?;
+            let app_ids = self.wait_for_coverage(page.apps.0, merged_states).await;
+            (self.merge_selected_apps(peer, page.boot_id, &app_ids, merge_lock, merged_states))
+                .await?;
             if !page.has_more {
                 self.log.write(&[]).await?;
                 return Ok(page.boot_id);
@@ -52,18 +93,27 @@ impl Validator {
 
     /// Under load a peer is always a few writes ahead, whose certificates the apps send to this validator
     /// too. Returns the apps whose `summaries` are still not covered after the grace period for those.
-    async fn wait_for_coverage(&self, mut summaries: Vec<(AppId, AppSummary)>) -> Vec<AppId> {
-        self.remove_covered_summaries(&mut summaries);
+    async fn wait_for_coverage(
+        &self,
+        mut summaries: Vec<(AppId, AppSummary)>,
+        merged_states: &MergedStates,
+    ) -> Vec<AppId> {
+        self.remove_covered_summaries(&mut summaries, merged_states);
         let started_at = Instant::now();
         while !summaries.is_empty() && started_at.elapsed() < self.compute_submission_grace_period()
         {
             sleep(SUBMISSION_POLL_INTERVAL).await;
-            self.remove_covered_summaries(&mut summaries);
+            self.remove_covered_summaries(&mut summaries, merged_states);
         }
         summaries.into_iter().map(|(app_id, _)| app_id).collect()
     }
 
-    fn remove_covered_summaries(&self, summaries: &mut Vec<(AppId, AppSummary)>) {
+    fn remove_covered_summaries(
+        &self,
+        summaries: &mut Vec<(AppId, AppSummary)>,
+        merged_states: &MergedStates,
+    ) {
+        merged_states.remove_merged_summaries(summaries);
         let own_apps = self.log.lock_apps();
         summaries.retain(|(app_id, summary)| {
             (own_apps.find_state(*app_id)).is_none_or(|own| !summary.is_covered_by(own))
@@ -77,6 +127,7 @@ impl Validator {
         boot_id: BootId,
         mut app_ids: &[AppId],
         merge_lock: &Mutex<()>,
+        merged_states: &MergedStates,
     ) -> Result<(), PeerError> {
         while !app_ids.is_empty() {
             let request = Request::CatchUpApps {
@@ -87,7 +138,12 @@ impl Validator {
             app_ids = (app_ids.strip_prefix(&received_ids[..]))
                 .filter(|_| page.boot_id == boot_id && !received_ids.is_empty())
                 .ok_or(PeerError::UnexpectedResponse)?;
+            // Computed here, because the peer's summaries need not match what it delivers.
+            let hashes = (page.apps.0.iter())
+                .filter_map(|(app_id, state)| Some((*app_id, hash_pending_state(state)?)));
+            let hashes = hashes.collect();
             (self.merge_page(page.apps.0, LockKind::Restart, merge_lock)).await?;
+            merged_states.insert_hashes(hashes);
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! Queries the peers for heads and locks, as `certda_core::CatchUp` directs (S8 to S10).
 
+use crate::app_summaries::MergedStates;
 use crate::validator::Validator;
 use certda_core::{AppId, CatchUp, LockKind, Refusal, Timestamp};
 use certda_net::JobClass;
@@ -156,7 +157,7 @@ impl Validator {
             true => LockKind::Loss,
             false => LockKind::Restart,
         };
-        let merge_lock = Mutex::new(());
+        let (merge_lock, merged_states) = (Mutex::new(()), MergedStates::default());
         let mut queries = FuturesUnordered::new();
         let mut queried_peers = BTreeSet::new();
         // The apps for which each peer's latest answer does not count (H6).
@@ -201,11 +202,11 @@ impl Validator {
                         if is_needed && queried_peers.insert(peer) {
                             let is_probe = can_vote && !rules.has_answered_full_pass(peer);
                             let after = is_probe.then_some(LAST_APP_ID);
-                            let merge_lock = &merge_lock;
+                            let (merge_lock, merged_states) = (&merge_lock, &merged_states);
                             queries.push(async move {
                                 sleep_until(send_at).await;
                                 let result = match can_vote {
-                                    true => (self.merge_uncovered_apps(peer, after, merge_lock).await)
+                                    true => (self.merge_uncovered_apps(peer, after, merge_lock, merged_states).await)
                                         .map(|boot_id| (boot_id, BTreeSet::new())),
                                     false => self.merge_peer_state(peer, kind, merge_lock).await,
                                 };

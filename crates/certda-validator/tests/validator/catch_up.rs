@@ -152,6 +152,48 @@ async fn the_background_pass_downloads_only_the_states_that_add_something() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_background_pass_downloads_an_abandoned_write_once_and_each_other_state_again() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let (app, changing_app) = (fixture.connect_app(1).await, fixture.connect_app(2).await);
+    let (state, changed_state) = (
+        create_full_state(&fixture, &app),
+        create_full_state(&fixture, &changing_app),
+    );
+    let earlier_state = AppState {
+        locks: Locks::EMPTY,
+        ..changed_state.clone()
+    };
+    let (host, changing_id) = (&fixture.host, changing_app.key.app_id());
+    (host.peer_apps.lock()).extend([(app.key.app_id(), state), (changing_id, earlier_state)]);
+    host.answer_lengths.lock().clear();
+    while !host.summary_lengths.lock().contains(&2) {
+        sleep(Duration::from_millis(10)).await;
+    }
+    // Only the first peer's summary lacks the lock, and so does its download.
+    let earlier_state = host
+        .peer_apps
+        .lock()
+        .insert(changing_id, changed_state.clone());
+    sleep(Duration::from_secs(1)).await;
+    host.peer_apps
+        .lock()
+        .insert(changing_id, earlier_state.unwrap());
+    while host.answer_lengths.lock().is_empty() {
+        sleep(Duration::from_millis(10)).await;
+    }
+    host.peer_apps
+        .lock()
+        .insert(changing_id, changed_state.clone());
+    sleep(FULL_PASS_DELAY).await;
+
+    assert_eq!(*host.answer_lengths.lock(), [2, 1]);
+    assert_eq!(
+        fixture.open_disk_copy().apps[&changing_id].locks,
+        changed_state.locks
+    );
+}
+
 /// A torn write leaves such a lock. Peers reject an answer with an app that has no grant and no head.
 #[tokio::test(start_paused = true)]
 async fn a_lock_without_its_grant_is_reported_only_once_the_grant_is_stored() {
