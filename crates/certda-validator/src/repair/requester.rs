@@ -6,7 +6,7 @@
 
 use super::read_timeouts::MAX_TIMEOUT_FACTOR;
 use super::repairer_selection::{RepairerSelection, list_candidates};
-use super::window::Window;
+use super::window::{MIN_BATCH_LENGTH, Window};
 use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{BlobId, List, Refusal, Request, Response, Timestamp, ValidatorIndex};
@@ -65,8 +65,7 @@ struct Schedule {
 impl Schedule {
     /// Takes the next batch from the longest queue whose repairer has capacity for one. A partial batch
     /// waits for further blobs while its repairer has another.
-    fn take_batch(&mut self) -> Option<(ValidatorIndex, Vec<BlobId>)> {
-        let batch_length = self.window.get_batch_length();
+    fn take_batch(&mut self, batch_length: usize) -> Option<(ValidatorIndex, Vec<BlobId>)> {
         let open = (self.queues.iter_mut()).filter(|(_, queue)| match queue.batch_count {
             0 => !queue.blob_ids.is_empty(),
             count => count < MAX_BATCHES_PER_REPAIRER && queue.blob_ids.len() >= batch_length,
@@ -161,9 +160,13 @@ impl Validator {
                 }
             }
             let is_deferring = self.is_importing_history() && schedule.has_recovering_peers();
+            let batch_length = match is_deferring {
+                true => MIN_BATCH_LENGTH,
+                false => schedule.window.get_batch_length(),
+            };
             while schedule.window.has_room(batches.len())
                 && (batches.is_empty() || !is_deferring)
-                && let Some((repairer, blob_ids)) = schedule.take_batch()
+                && let Some((repairer, blob_ids)) = schedule.take_batch(batch_length)
             {
                 let stall_duration = schedule.selection.compute_stall_duration();
                 batches.push(self.run_batch(repairer, blob_ids, stall_duration));

@@ -12,7 +12,7 @@ use certda_core::ValidatorIndex;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-const MIN_BATCH_LENGTH: usize = 8;
+pub(super) const MIN_BATCH_LENGTH: usize = 8;
 /// With fewer batches in flight than this, they have the minimum length.
 const INITIAL_BATCH_COUNT: usize = 8;
 /// On a busy network most batches are late whatever repair does, and it must still keep up.

@@ -3,7 +3,9 @@
 use crate::fixture::*;
 use crate::proofs::post_invalid_blob;
 use certda_core::*;
-use certda_net::JobClass;
+use certda_net::{JobClass, Session};
+use futures::future::join_all;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -75,6 +77,52 @@ async fn a_request_for_an_abandoned_upload_waits_for_no_silent_holder() {
     .await;
     assert_eq!(response, Response::Repaired { attempted_count: 1 });
     assert_eq!(started_at.elapsed(), Duration::ZERO);
+}
+
+/// Returns a peer's session, and blobs whose certificates the validator has and whose fragments it lacks.
+async fn certify_missing_blobs(
+    fixture: &Fixture,
+    blob_count: usize,
+) -> (Arc<dyn Session>, Vec<EncodedBlob>) {
+    let (app, peer) = (fixture.connect_app(1).await, fixture.connect_peer(1).await);
+    let blobs = Vec::from_iter((0..blob_count).map(|index| app.encode_blob((512 << 10) - index)));
+    for blob in &blobs {
+        let (app_id, blob_id) = (app.key.app_id(), blob.blob_id());
+        let certificate = fixture.certify(Subject::Blob { app_id, blob_id }, [1, 2, 3]);
+        assert_eq!(
+            call(&peer, Request::from_certificate(certificate)).await,
+            Response::Done
+        );
+    }
+    (peer, blobs)
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_deliveries_store_a_fragment_once_and_an_invalid_one_never() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let (peer, blobs) = certify_missing_blobs(&fixture, 1).await;
+    let deliver = |fragment: Fragment| {
+        let fragments = List(vec![fragment.clone(), fragment]);
+        call(&peer, Request::StoreFragments { fragments })
+    };
+    let fragment = blobs[0].get_fragment(VALIDATOR);
+    let data = vec![1; fragment.data.len()].into();
+    for invalid in [
+        blobs[0].get_fragment(ValidatorIndex(1)),
+        Fragment {
+            data,
+            ..fragment.clone()
+        },
+    ] {
+        let response = deliver(invalid).await;
+        assert!(matches!(
+            response,
+            Response::Refused(Refusal::InvalidFragment { .. })
+        ));
+    }
+    let responses = join_all((0..4).map(|_| deliver(fragment.clone()))).await;
+    assert_eq!(responses, vec![Response::Done; 4]);
+    assert_eq!(fixture.validator.get_status().repaired_fragment_count, 1);
 }
 
 /// Virtual time does not show the CPU that these jobs take from votes, so the test counts them.
