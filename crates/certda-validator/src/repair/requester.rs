@@ -31,6 +31,8 @@ const MAX_QUEUED_BATCH_COUNT: usize = 8;
 /// With this many peers recovering, a validator fetches the certificates before most fragments. A
 /// decoded blob serves only those that have its certificate, and is decoded again for the others.
 const MIN_SHARING_PEER_COUNT: usize = 4;
+/// A batch then waits at its repairer for theirs, and takes this much longer before it counts as stalled.
+const SHARING_STALL_FACTOR: u32 = 3;
 const BATCH_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_FAILURE_COUNT: usize = 65_536;
 const MIN_BACKOFF: Duration = Duration::from_millis(250);
@@ -159,7 +161,8 @@ impl Validator {
                     next_page_at = Instant::now() + cursor.map_or(SWEEP_INTERVAL, |_| Duration::ZERO);
                 }
             }
-            let is_deferring = self.is_importing_history() && schedule.has_recovering_peers();
+            let is_sharing = schedule.has_recovering_peers();
+            let is_deferring = is_sharing && self.is_importing_history();
             let batch_length = match is_deferring {
                 true => MIN_BATCH_LENGTH,
                 false => schedule.window.get_batch_length(),
@@ -168,7 +171,8 @@ impl Validator {
                 && (batches.is_empty() || !is_deferring)
                 && let Some((repairer, blob_ids)) = schedule.take_batch(batch_length)
             {
-                let stall_duration = schedule.selection.compute_stall_duration();
+                let factor = if is_sharing { SHARING_STALL_FACTOR } else { 1 };
+                let stall_duration = factor * schedule.selection.compute_stall_duration();
                 batches.push(self.run_batch(repairer, blob_ids, stall_duration));
             }
         }
