@@ -51,13 +51,14 @@ An export has the amendments in each manifest, not in a file beside the parts. A
 `certda bench --apps 20 --size 128KiB --rate 5 --duration 10s` against 25 validators, in three alternating runs on 26 cores that other jobs also used (load average 50 to 100).
 The clients' CPU time for 1,000 blocks, with their start, was 5.6, 5.0 and 5.5 s before the change, and 5.1, 5.1 and 5.4 s after it.
 
-The same machine, with all of its cores busy, ran a `localnet rotate-key` under one block a second for each app. Each row is one run.
+The same machine, with all of its cores busy except in the third row, ran a `localnet rotate-key` under one block a second for each app.
 
 | Validators | Apps and block size | Failed writes | Slowest write |
 |---|---|---|---|
 | 25 | 60 of 128 KiB. A `replace` followed | 0 of 2,160 | 268 ms |
 | 100, on 6 cores | 15 of 512 KiB | 0 of 450 | 528 ms |
+| 100, later, with under 3 threads waiting for a core before the change | 30 of 512 KiB | 0 of 900 | 274 ms |
 | 100 | 30 of 512 KiB, three runs | 0, 0, and 4 of 900 | 5.6, 5.3 and 7.5 s |
 
 The last row misses the goal of 1 s. Its writes slowed down during the approvals, before the epoch changed, and in the third run the processes got 4 to 12 cores while up to 470 of their threads were runnable.
-The 4 failures were the writer's own `Overloaded`. So this machine cannot show whether 100 separate validators meet the goal. In virtual time, a change delays no write or takeover by 200 ms.
+The 4 failures were the writer's own `Overloaded`. The nominal load of 300 apps on separate machines was not run. In virtual time, a change delays no write or takeover by 200 ms.
