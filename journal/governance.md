@@ -21,6 +21,9 @@ By reading, the commits then missed their timeout, and the next holders added th
 A validator now verifies a prepare certificate only if it would change its state, which also keeps a liar from replaying an old one.
 `localnet` sends eight approvals at a time, and changes at most half of the seats that H7 allows.
 
+One later run, with 100 validators in the development profile on 16 cores at a load average of 90 to 160, had 10 apps post 64 KiB each second during a rotation and a replacement of 17 seats.
+All 600 writes succeeded, and a client with the first network file read them. The latency was 174 ms at the median and 2.7 s at most, which says little on so busy a machine. 33 seats were not tried again.
+
 ## Grants after a change of the admin key
 
 V4 says that a validator discards a grant that the amendment does not list. Deleting it fails in three ways, all found by reading: a catch-up answer omits an app

@@ -150,6 +150,13 @@ fn operators_replace_the_admin_key_and_rotate_a_key_after_a_rival_draft() {
 
     workspace.run_json(&post(0, 1));
     workspace.assert_failure(&post(1, 1), 7, "revoked");
+    let apps = workspace.run_json("app list");
+    let app = (apps.as_array().unwrap().iter()).find(|app| app["app_id"] == app_id);
+    assert_eq!(app.unwrap()["is_revoked"], true);
+    assert_eq!(
+        workspace.run_json(&format!("head --app-id {app_id}"))["sequence"],
+        0
+    );
     let grant =
         format!("app grant --app-id {app_id} --label again --serial-number 0 --output grant.toml");
     workspace.assert_failure(&format!("{grant} --admin-key net/admin.key"), 1, "admin");
