@@ -32,9 +32,8 @@ to its end whichever bytes are needed. Only another commitment would change that
 - **The verifier takes whole files,** and not a struct of fields. The file's version tells the epoch, so a later certificate format changes no function
   signature. The magic, version and network id cost about 640 gas of calldata.
 - **Committees are kept by epoch.** One storage slot points to a record in contract code: the negated sum of all keys, and the addresses of key tables with 64
-  keys each. A change of one seat then needs one new table and one new record. `getCommittee` is the only rule for accepted epochs, and the slot has 96 free bits
-  for the time until which a closed epoch is accepted. Amendments themselves are absent, since the protocol has none. The contract is immutable, so adding them
-  means a new deployment. By calculation, the slot, the record and the second table account for 7,300 of the 10,000 gas above the prototype at 67 signers.
+  keys each. A change of one seat then needs one new table and one new record. The same slot holds the time until which an ended epoch is accepted.
+  By calculation, the slot, the record and the second table account for 7,300 of the 10,000 gas above the prototype at 67 signers.
 - **Keys are in code.** In storage, each absent validator would cost six cold slots, 12,600 gas, against about 1,200 now with its addition. Several tables also lift
   the prototype's limit of 125 validators, and keep each transaction under the gas limit for 1,024.
 - **The deployer is trusted for the keys.** Hashing the network file on chain would take 200 compressions for 100 validators, and its proofs of possession 100 pairings.
@@ -45,7 +44,35 @@ to its end whichever bytes are needed. Only another commitment would change that
   post an invalid block at sequence 5 and settle 6, whose root depends on it. A challenge now stops its sequence and all later ones. Requiring every sequence instead
   would cost 309,000 gas a block.
 
+## Amendments
+
+The table above is from before amendments. With them, in epoch 1:
+
+| Call | Gas |
+|---|--:|
+| State certificate, 100 and 67 signers | 189,983 and 234,955 |
+| Opening of 256 bytes in one chunk | 242,294 |
+| Amendment of 3.3 KB with no new key; with one; with 33 in both tables | 743,936; 4,351,797; 7,517,147 |
+| With 3,000 kept grants; with 1,500 and 33 new keys | 11,963,757; 13,194,967 |
+
+- **A new key copies its table,** for 3.3 million gas. A pointer for each seat would make that about 0.5 million, but each absent validator could then cost a cold account
+  of 2,600 gas, up to 86,000 on every certificate. Both figures are calculated. Certificates are frequent and amendments rare.
+- **The submitter supplies the new keys uncompressed.** The contract compresses them and compares, and the addition precompile checks that they are on the curve. No square root in Fp2 is needed.
+- **The quorum is trusted for the other rules,** such as proofs of possession and key reuse. A quorum that breaks them could name its own keys anyway, and the EVM has no Ed25519.
+- **An ended epoch expires only by time,** and not when two more epochs begin, as it does for validators (H5). Two quick amendments would otherwise take a challenge's certificates away during its period.
+- **A challenge needs certificates of unexpired epochs.** Accepting any epoch there would let leaked, retired keys stop an honest app for good. That leaves three ways for an app to outwait a challenge:
+
+  | The app | Is stopped by |
+  |---|---|
+  | Submits a state just before its epoch expires | `submitState` requires the epoch until the deadline, and the constructor a period within the grace period |
+  | Has an invalid blob proven in an early epoch, and uses it as a block later | By reading the validator's code: a later promise on the blob needs a later certificate of its proof |
+  | Keeps an invalid block pending until the certificate of its proof has expired. Validators return the stored one, and sign no new one | `recordInvalidEncoding`, which the auditor calls in time. `challengeAncestor` then links the block to a current state |
+
+- **Not solved: an amendment that exceeds one transaction** stops the verifier in its epoch. The protocol allows 16,384 kept grants, which is 512 KiB at 120,000 gas for each KiB.
+  The contract reads none of them, so the submitter could supply BLAKE3 chaining values in place of those chunks. That was not built: 300 apps need 10 KiB.
+
 ## What failed
 
 - Scanning the bitmap bit by bit in Solidity cost 240,418 gas for 67 signers. Visiting only the absent bits saved 7,756.
+- With amendments the verifier had 24,800 bytes of code, above the limit. 1,000 optimizer runs made an opening cost 250,029 gas; 100,000 runs give 23,219 bytes and 242,294 gas.
 - `viaIR` ended with `std::bad_alloc` after 30 s, so the legacy pipeline compiles the contracts.

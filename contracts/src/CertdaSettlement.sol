@@ -21,9 +21,10 @@ contract CertdaSettlement {
     ICertdaVerifier public immutable verifier;
     bytes32 public immutable appId;
     uint32 public immutable challengePeriodSeconds;
-    uint64 private immutable retentionMs;
 
     mapping(uint64 sequence => SubmittedState state) public states;
+    /// @notice Set by `recordInvalidEncoding`.
+    mapping(bytes32 blobId => bool isInvalid) public isInvalidBlob;
     /// @notice One more than the highest finalized sequence. No lower sequence can be challenged.
     uint64 public finalizedEndSequence;
     /// @notice No state from this sequence on is ever finalized. 2^64 - 1 before any challenge.
@@ -41,7 +42,9 @@ contract CertdaSettlement {
 
     error ZeroChallengePeriod();
     error ChallengePeriodExceedsRetention(uint64 retentionMs);
+    error ChallengePeriodExceedsGracePeriod(uint32 gracePeriodSeconds);
     error BlockExpiresTooEarly(uint256 expiryMs);
+    error EpochExpiresTooEarly(uint64 expiresAt);
     error WrongSubject(SubjectKind kind);
     error WrongApp(bytes32 appId);
     error WrongBlob(bytes32 expected, bytes32 actual);
@@ -55,7 +58,12 @@ contract CertdaSettlement {
 
     constructor(ICertdaVerifier verifier_, bytes32 appId_, uint32 challengePeriodSeconds_) {
         require(challengePeriodSeconds_ > 0, ZeroChallengePeriod());
-        retentionMs = verifier_.retentionMs();
+        uint32 gracePeriodSeconds = verifier_.gracePeriodSeconds();
+        require(
+            challengePeriodSeconds_ <= gracePeriodSeconds,
+            ChallengePeriodExceedsGracePeriod(gracePeriodSeconds)
+        );
+        (, uint64 retentionMs, ) = verifier_.getEpoch(verifier_.latestEpoch());
         require(
             retentionMs == 0 || 1000 * uint64(challengePeriodSeconds_) < retentionMs,
             ChallengePeriodExceedsRetention(retentionMs)
@@ -66,14 +74,14 @@ contract CertdaSettlement {
     }
 
     /// @notice Starts the challenge period of a state. Sequences may be skipped. Its block must be
-    /// stored until the period ends, since nobody can challenge an expired one.
+    /// stored, and its epoch accepted, until the period ends, since a challenge needs both.
     function submitState(bytes calldata certificate, bytes calldata signatureY) external {
         Certificate memory state = verifyCertificate(SubjectKind.State, certificate, signatureY);
         uint64 sequence = state.sequence;
         require(states[sequence].challengeDeadline == 0, AlreadySubmitted(sequence));
         checkUnchallenged(sequence);
         uint64 challengeDeadline = uint64(block.timestamp) + challengePeriodSeconds;
-        checkRetention(state.timestampMs, challengeDeadline);
+        checkChallengeable(state, challengeDeadline);
         states[sequence] = SubmittedState({
             stateRoot: state.stateRoot,
             blobId: state.blobId,
@@ -121,6 +129,13 @@ contract CertdaSettlement {
         recordChallenge(state, invalidEncodingCertificate, invalidEncodingSignatureY);
     }
 
+    /// @notice Lets a later challenge name this blob after the certificate's epoch has expired. The
+    /// app could otherwise keep an invalid block without a state certificate until then.
+    function recordInvalidEncoding(bytes calldata certificate, bytes calldata signatureY) external {
+        SubjectKind kind = SubjectKind.InvalidEncoding;
+        isInvalidBlob[verifyCertificate(kind, certificate, signatureY).blobId] = true;
+    }
+
     function finalizeState(uint64 sequence) external {
         SubmittedState storage state = getSubmittedState(sequence);
         require(!state.isFinalized, AlreadyFinalized(sequence));
@@ -155,12 +170,14 @@ contract CertdaSettlement {
     ) private {
         require(state.sequence >= finalizedEndSequence, ChallengeTooLate(finalizedEndSequence));
         checkUnchallenged(state.sequence);
-        bytes32 invalidBlobId = verifyCertificate(
-            SubjectKind.InvalidEncoding,
-            invalidEncodingCertificate,
-            invalidEncodingSignatureY
-        ).blobId;
-        require(invalidBlobId == state.blobId, WrongBlob(state.blobId, invalidBlobId));
+        if (!isInvalidBlob[state.blobId]) {
+            bytes32 invalidBlobId = verifyCertificate(
+                SubjectKind.InvalidEncoding,
+                invalidEncodingCertificate,
+                invalidEncodingSignatureY
+            ).blobId;
+            require(invalidBlobId == state.blobId, WrongBlob(state.blobId, invalidBlobId));
+        }
         firstInvalidSequence = state.sequence;
         emit StateChallenged(state.sequence, state.blobId);
     }
@@ -182,8 +199,11 @@ contract CertdaSettlement {
         require(state.challengeDeadline != 0, NotSubmitted(sequence));
     }
 
-    function checkRetention(uint256 timestampMs, uint256 challengeDeadline) private view {
-        uint256 expiryMs = timestampMs + retentionMs;
+    /// An epoch that ends later lasts for the grace period, which covers the challenge period.
+    function checkChallengeable(Certificate memory state, uint256 challengeDeadline) private view {
+        (, uint256 retentionMs, uint64 expiresAt) = verifier.getEpoch(state.epoch);
+        require(expiresAt >= challengeDeadline, EpochExpiresTooEarly(expiresAt));
+        uint256 expiryMs = state.timestampMs + retentionMs;
         require(
             retentionMs == 0 || expiryMs >= 1000 * challengeDeadline,
             BlockExpiresTooEarly(expiryMs)

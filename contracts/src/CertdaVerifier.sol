@@ -2,6 +2,7 @@
 pragma solidity ^0.8.28;
 
 import { Certificate, ICertdaVerifier, SubjectKind } from "./ICertdaVerifier.sol";
+import { Amendment, Amendments } from "./libraries/Amendments.sol";
 import { Blake3 } from "./libraries/Blake3.sol";
 import { Bls12381 } from "./libraries/Bls12381.sol";
 import { CertificateFiles } from "./libraries/CertificateFiles.sol";
@@ -9,24 +10,37 @@ import { Committee, Committees } from "./libraries/Committees.sol";
 import { RangeOpenings } from "./libraries/RangeOpenings.sol";
 
 /// @notice The verifier of one network, for all of its apps. It has no owner. The deployer chooses
-/// the keys, so compare `networkId`, `retentionMs` and `getVoteKeys` with the network file.
+/// the first committee, so compare `networkId`, `getEpoch` and `getVoteKeys` with the network file.
 contract CertdaVerifier is ICertdaVerifier {
     using Committees for Committee;
 
+    struct Epoch {
+        Committee committee;
+        bytes32 amendmentHash;
+        uint64 retentionMs;
+    }
+
     bytes32 public immutable networkId;
     uint256 public immutable validatorCount;
+    /// @notice The epoch of the deployment. Certificates of earlier epochs are refused.
+    uint64 public immutable firstEpoch;
     /// @inheritdoc ICertdaVerifier
-    uint64 public immutable retentionMs;
+    uint32 public immutable gracePeriodSeconds;
 
-    mapping(uint64 epoch => Committee committee) private committees;
+    /// @inheritdoc ICertdaVerifier
+    uint64 public latestEpoch;
+    mapping(uint64 epoch => Epoch record) private epochs;
 
     error InvalidValidatorCount(uint256 validatorCount);
 
-    /// @param keyTables The vote keys of epoch 0, as `Committees` describes them.
+    /// @param keyTables The vote keys of `epoch`, as `Committees` describes them.
     constructor(
         bytes32 networkId_,
         uint256 validatorCount_,
-        uint64 retentionMs_,
+        uint32 gracePeriodSeconds_,
+        uint16 epoch,
+        bytes32 amendmentHash,
+        uint64 retentionMs,
         address[] memory keyTables
     ) {
         require(
@@ -35,8 +49,31 @@ contract CertdaVerifier is ICertdaVerifier {
         );
         networkId = networkId_;
         validatorCount = validatorCount_;
-        retentionMs = retentionMs_;
-        committees[0] = Committees.createCommittee(validatorCount_, keyTables);
+        gracePeriodSeconds = gracePeriodSeconds_;
+        firstEpoch = epoch;
+        Committee memory committee = Committees.createCommittee(validatorCount_, keyTables);
+        startEpoch(epoch, Epoch(committee, amendmentHash, retentionMs));
+    }
+
+    /// @inheritdoc ICertdaVerifier
+    function submitAmendment(
+        bytes calldata encoded,
+        bytes calldata signatureY,
+        bytes calldata voteKeys
+    ) external {
+        Blake3.reserveScratch();
+        Amendment memory amendment = Amendments.readAmendment(encoded, validatorCount);
+        Epoch storage previous = epochs[latestEpoch];
+        require(amendment.epoch == latestEpoch + 1, WrongEpoch(latestEpoch));
+        require(amendment.previousHash == previous.amendmentHash, WrongPreviousHash());
+        Epoch memory next;
+        next.amendmentHash = verifyCommit(encoded, amendment, signatureY);
+        next.retentionMs = amendment.retentionMs;
+        uint256[] memory seats = Amendments.readSeats(encoded, amendment, validatorCount, voteKeys);
+        next.committee = previous.committee.replaceKeys(validatorCount, seats, voteKeys);
+        // Retired keys can sign any timestamp, so only this chain's clock limits them.
+        previous.committee.expiresAt = uint64(block.timestamp) + gracePeriodSeconds;
+        startEpoch(amendment.epoch, next);
     }
 
     /// @inheritdoc ICertdaVerifier
@@ -84,9 +121,33 @@ contract CertdaVerifier is ICertdaVerifier {
         return RangeOpenings.verifyOpening(validatorCount, blobId, opening);
     }
 
+    /// @inheritdoc ICertdaVerifier
+    function getEpoch(uint64 epoch) external view returns (bytes32, uint64, uint64) {
+        uint64 expiresAt = getCommittee(epoch).expiresAt;
+        return (epochs[epoch].amendmentHash, epochs[epoch].retentionMs, expiresAt);
+    }
+
     /// @notice Returns the keys in the form that `certda calldata committee` prints.
     function getVoteKeys(uint64 epoch) external view returns (bytes memory) {
         return getCommittee(epoch).readKeys(validatorCount);
+    }
+
+    function startEpoch(uint64 epoch, Epoch memory record) private {
+        epochs[epoch] = record;
+        latestEpoch = epoch;
+        emit EpochStarted(epoch, record.amendmentHash);
+    }
+
+    /// Verifies that the latest committee has signed `amendment`, and returns its hash.
+    function verifyCommit(
+        bytes calldata encoded,
+        Amendment memory amendment,
+        bytes calldata signatureY
+    ) private view returns (bytes32 hash) {
+        bytes memory message;
+        bytes calldata votes;
+        (hash, message, votes) = Amendments.readCommit(encoded, amendment, networkId);
+        verifyVotes(latestEpoch, message, votes, signatureY);
     }
 
     /// Fills `certificate` from `file`, verifies it, and returns what follows it in `file`.
@@ -95,37 +156,32 @@ contract CertdaVerifier is ICertdaVerifier {
         bytes calldata file,
         uint8 fileKind,
         bytes calldata signatureY
-    ) private view returns (bytes calldata body) {
-        (certificate.epoch, body) = CertificateFiles.openFile(file, networkId, fileKind);
-        return body[verifyBody(certificate, body, signatureY):];
+    ) private view returns (bytes calldata rest) {
+        uint8 version;
+        (version, rest) = CertificateFiles.openFile(file, networkId, fileKind);
+        bytes calldata votes;
+        (votes, rest) = CertificateFiles.readCertificate(rest, certificate);
+        require(version == (certificate.epoch == 0 ? 1 : 2), Malformed());
+        bytes memory message = CertificateFiles.encodeVoteMessage(certificate, networkId);
+        verifyVotes(certificate.epoch, message, votes, signatureY);
     }
 
-    /// Returns the length of the certificate at the start of `body`.
-    function verifyBody(
-        Certificate memory certificate,
-        bytes calldata body,
-        bytes calldata signatureY
-    ) private view returns (uint256 length) {
-        bytes calldata signers;
-        bytes calldata signature;
-        (signers, signature, length) = CertificateFiles.readCertificate(body, certificate);
-        verifyVotes(certificate, signers, signature, signatureY);
-    }
-
+    /// Has the one rule for which epochs are accepted.
     function verifyVotes(
-        Certificate memory certificate,
-        bytes calldata signers,
-        bytes calldata signature,
+        uint64 epoch,
+        bytes memory message,
+        bytes calldata votes,
         bytes calldata signatureY
     ) private view {
-        bytes memory key = getCommittee(certificate.epoch).aggregateKeys(validatorCount, signers);
-        bytes memory message = CertificateFiles.encodeVoteMessage(certificate, networkId);
+        Committee memory committee = getCommittee(epoch);
+        require(block.timestamp < committee.expiresAt, ExpiredEpoch(epoch));
+        (bytes calldata signers, bytes calldata signature) = CertificateFiles.splitVotes(votes);
+        bytes memory key = committee.aggregateKeys(validatorCount, signers);
         Bls12381.verifySignature(message, key, signature, signatureY);
     }
 
-    /// The one rule for which epochs are accepted.
     function getCommittee(uint64 epoch) private view returns (Committee memory committee) {
-        committee = committees[epoch];
+        committee = epochs[epoch].committee;
         require(committee.record != address(0), UnknownEpoch(epoch));
     }
 }

@@ -28,12 +28,16 @@ struct Certificate {
 /// @notice Verifies the certificates and range proofs of one certda network. Each function reverts
 /// unless its input is valid. The errors are those of the test vectors.
 interface ICertdaVerifier {
+    /// @notice `amendmentHash` is the one that `certda network show` prints for `epoch`.
+    event EpochStarted(uint64 indexed epoch, bytes32 amendmentHash);
+
     error Truncated();
     error Malformed();
     error WrongMagic();
     error UnsupportedVersion(uint8 version);
     error WrongNetwork(bytes32 networkId);
     error UnknownEpoch(uint64 epoch);
+    error ExpiredEpoch(uint64 epoch);
     error BitmapLength();
     error UnknownSigner();
     error TooFewSigners();
@@ -45,9 +49,38 @@ interface ICertdaVerifier {
     error WrongDataLength();
     error WrongRoot();
     error WrongAncestor();
+    error WrongEpoch(uint64 latestEpoch);
+    error WrongPreviousHash();
+    error WrongSigningEpoch();
+    error WrongHash();
+    error AddressCount();
+    error InvalidSeats();
+    error WrongVoteKeys();
 
-    /// @notice How long after a certificate's `timestampMs` its blob is stored. Zero if unlimited.
-    function retentionMs() external view returns (uint64);
+    /// @notice Starts the epoch after `latestEpoch`. Anyone may call it.
+    /// @param amendment A certified amendment in binary.
+    /// @param signatureY As in `verifyCertificate`.
+    /// @param voteKeys The vote key of each changed seat, as a G2 point of EIP-2537.
+    function submitAmendment(
+        bytes calldata amendment,
+        bytes calldata signatureY,
+        bytes calldata voteKeys
+    ) external;
+
+    /// @notice The latest epoch that this contract was given. The network may be in a later one.
+    function latestEpoch() external view returns (uint64);
+
+    /// @notice How long an epoch's certificates are still accepted after `submitAmendment` ends it.
+    function gracePeriodSeconds() external view returns (uint32);
+
+    /// @return amendmentHash The hash that defines `epoch`, which is the network id for epoch 0.
+    /// @return retentionMs How long after a certificate's `timestampMs` its blob is stored. Zero if
+    /// unlimited.
+    /// @return expiresAt The first `block.timestamp` at which its certificates are refused.
+    /// 2^64 - 1 for the latest epoch.
+    function getEpoch(
+        uint64 epoch
+    ) external view returns (bytes32 amendmentHash, uint64 retentionMs, uint64 expiresAt);
 
     /// @param file A certificate file in binary.
     /// @param signatureY The signature's y coordinate in 48 big-endian bytes, which saves gas. A

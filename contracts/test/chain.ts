@@ -29,6 +29,7 @@ import {
 const ANVIL_PATH = fileURLToPath(new URL("../../node_modules/.bin/anvil", import.meta.url));
 /** The first of anvil's well-known accounts. */
 export const PRIVATE_KEY = "0xac0974bec39a17e36ba4a6b4d238ff944bacb478cbed5efcae784d7bf4f2ff80";
+export const GRACE_PERIOD_SECONDS = 86_400;
 /** The limit of one transaction since EIP-7825. */
 const MAX_TRANSACTION_GAS = 1n << 24n;
 const ALL_ERRORS = (["CertdaSettlement", "CertdaVerifier"] as const).flatMap((name) =>
@@ -60,7 +61,7 @@ export class Chain {
     return new Contract(
       this.client,
       "CertdaVerifier",
-      await deployVerifier(this.client, committee),
+      await deployVerifier(this.client, committee, GRACE_PERIOD_SECONDS),
     );
   }
 
@@ -68,6 +69,11 @@ export class Chain {
     const args = [verifier.address, appId, periodSeconds];
     const address = await deployContract(this.client, "CertdaSettlement", args);
     return new Contract(this.client, "CertdaSettlement", address);
+  }
+
+  /** Puts the next block `seconds` after the latest one. */
+  async advanceTime(seconds: number): Promise<void> {
+    await this.setTime((await this.client.getBlock()).timestamp + BigInt(seconds));
   }
 
   /** Sets the timestamp of the next block, which calls see too. */
@@ -116,6 +122,10 @@ export class Contract {
 
   async assertVerdict(expected: string, functionName: string, ...args: unknown[]): Promise<void> {
     assert.equal(await this.getVerdict(this.encodeCall(functionName, ...args)), expected);
+  }
+
+  sendCall(functionName: string, ...args: unknown[]): Promise<number> {
+    return this.sendTransaction(this.encodeCall(functionName, ...args));
   }
 
   /** Mines `data`, which must succeed. Returns the gas of the whole transaction. */

@@ -34,6 +34,18 @@ export const rangeVectors = readVectors("range-proofs.json") as {
   proven_bytes: string;
 };
 
+export const amendmentVectors = readVectors("amendments.json") as {
+  network_toml: string;
+  amendments: Record<"name" | "bytes" | "expected", string>[];
+  certificates: FileVector[];
+};
+
+/** `too_few_signers` becomes `TooFewSigners`. */
+export function toErrorName(code: string): string {
+  if (code === "valid") return code;
+  return code.replace(/(?:^|_)(.)/g, (_, letter: string) => letter.toUpperCase());
+}
+
 export function findOpening(name: string): OpeningVector {
   const vector = rangeVectors.openings.find((other) => other.name === name);
   if (!vector) throw new Error(`range-proofs.json has no opening ${name}`);
@@ -65,7 +77,11 @@ export class Workspace {
 
   /** `command` is split at spaces. Returns its standard output. */
   async runCertda(command: string, binary = CERTDA_BINARY): Promise<string> {
-    const variables = { CERTDA_NETWORK: "net/network.toml", CERTDA_APP_DIR: "net/apps/app-0" };
+    const variables = {
+      CERTDA_NETWORK: "net/network.toml",
+      CERTDA_APP_DIR: "net/apps/app-0",
+      CERTDA_STATE_DIR: "command-state",
+    };
     const options = { cwd: this.directory, env: { ...process.env, ...variables } };
     return (await promisify(execFile)(binary, command.split(" "), options)).stdout.trim();
   }

@@ -1,4 +1,4 @@
-/** The gas of whole transactions under Osaka, for 100 validators. docs/contracts.md has the table. */
+/** The gas of whole transactions under Osaka, for 100 validators in epoch 1. docs/contracts.md has the table. */
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
@@ -15,8 +15,10 @@ import {
 } from "./signing-committee.js";
 
 const chain = await Chain.start();
-const committee = new SigningCommittee(100);
-const verifier = await chain.deployVerifier(committee);
+const firstCommittee = new SigningCommittee(100);
+const verifier = await chain.deployVerifier(firstCommittee);
+const [firstAmendment, committee] = firstCommittee.certifyAmendment([70]);
+await verifier.sendCall("submitAmendment", ...firstAmendment);
 const appId = createHash("app");
 const blobId: Hex = `0x${findOpening("one_chunk").blob_id}`;
 const encodeBlock = (sequence: number) => encodeState(appId, sequence, blobId, createHash("root"));
@@ -69,12 +71,27 @@ test("each call of the settlement contract stays within its documented gas", asy
       ...certify(encodeBlock(2)),
       ...certify(encodeInvalidEncoding(appId, blobId)),
     ],
+    [300_000, "recordInvalidEncoding", ...certify(encodeInvalidEncoding(appId, blobId))],
     [50_000, "finalizeState", 1],
   ] as const) {
-    await chain.setTime((await chain.client.getBlock()).timestamp + 1n);
+    await chain.advanceTime(1);
     assert.ok((await measureGas(context, settlement, functionName, ...args)) <= maxGas);
   }
 });
+
+for (const [name, seats, keptGrantCount, maxGas] of [
+  ["no new key", [], 0, 1_000_000],
+  ["a new key in the full table", [0], 0, 5_000_000],
+  ["33 new keys in both tables", listIndexes(50, 83), 0, 9_000_000],
+  ["33 new keys and 1,500 kept grants", listIndexes(50, 83), 1500, 2 ** 24],
+  ["3,000 kept grants", [], 3000, 2 ** 24],
+] as const) {
+  test(`an amendment with ${name} costs at most ${maxGas}`, async (context) => {
+    const contract = await chain.deployVerifier(firstCommittee);
+    const [args] = firstCommittee.certifyAmendment([...seats], { keptGrantCount, signers: quorum });
+    assert.ok((await measureGas(context, contract, "submitAmendment", ...args)) <= maxGas);
+  });
+}
 
 // Osaka limits a transaction to 2^24 gas.
 for (const [headerCount, maxGas] of [

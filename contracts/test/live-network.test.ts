@@ -17,12 +17,12 @@ type Summary = Record<"app_id" | "blob_id" | "header_hash", string>;
 const STATE_ROOT = "ab".repeat(32);
 
 const workspace = new Workspace();
-await workspace.runCertda("localnet up --dir net --validators 7 --retention 1h");
+await workspace.runCertda("localnet up --dir net --validators 7 --retention 1h --vote-window 6s");
 const chain = await Chain.start();
 const committeeJson = await workspace.runCertda("calldata committee --json");
 writeFileSync(workspace.resolvePath("committee.json"), `\ufeff${committeeJson}\r\n`);
 const { app_id: appId } = JSON.parse(await workspace.runCertda("app show --json")) as Summary;
-const verifierAddress = await runDeploy("verifier", "committee.json");
+const verifierAddress = await runDeploy("verifier", "committee.json", "7200");
 const verifier = new Contract(chain.client, "CertdaVerifier", verifierAddress);
 const settlementAddress = await runDeploy("settlement", verifierAddress, appId, "60");
 const settlement = new Contract(chain.client, "CertdaSettlement", settlementAddress);
@@ -44,7 +44,8 @@ async function postBytes(bytes: Uint8Array, ...options: string[]): Promise<Summa
 }
 
 test("the verifier has the network's retention", async () => {
-  assert.equal(await verifier.readValue("retentionMs"), 3_600_000n);
+  const [, retentionMs] = await verifier.readValue<unknown[]>("getEpoch", 0);
+  assert.equal(retentionMs, 3_600_000n);
 });
 
 test("a blob certificate verifies, and is no state", async () => {
@@ -123,6 +124,10 @@ test("an auditor's challenge keeps an invalid block from being finalized", async
   const other = await chain.deploySettlement(verifier, `0x${dishonestId}`, 60);
   await other.sendTransaction(await workspace.printCalldata("challenge-ancestor evidence"));
   assert.equal(await other.readValue("firstInvalidSequence"), 0n);
+  await other.sendTransaction(await workspace.printCalldata("record-invalid-encoding verdict"));
+  const invalidId = (JSON.parse(header) as Summary).blob_id;
+  assert.equal(await other.readValue("isInvalidBlob", `0x${invalidId}`), true);
+  await assert.rejects(workspace.printCalldata("record-invalid-encoding state"), { code: 5 });
 
   await assert.rejects(workspace.runCertda("audit relay-state verdict"), {
     code: 5,
@@ -134,6 +139,36 @@ test("an auditor's challenge keeps an invalid block from being finalized", async
     code: 1,
     stderr: /valid encoding of 10 bytes/,
   });
+});
+
+test("the contracts follow a change of the committee", async () => {
+  await assert.rejects(workspace.printCalldata("submit-amendment"), { stderr: /has no amendment/ });
+  await assert.rejects(workspace.printCalldata("committee --epoch 1"), { code: 3 });
+  await postBytes(randomBytes(100));
+  const earlierCall = await workspace.printCalldata("verify-certificate certificate");
+
+  await workspace.runCertda("localnet rotate-key --dir net 2");
+  const block = randomBytes(5000);
+  await postBytes(block, `--state-root ${STATE_ROOT}`);
+  const submission = await workspace.printCalldata("submit-state certificate");
+  assert.equal(await settlement.getVerdict(submission), "UnknownEpoch");
+  await verifier.sendTransaction(await workspace.printCalldata("submit-amendment"));
+  await settlement.sendTransaction(submission);
+  assert.equal(await verifier.getVerdict(earlierCall), "valid");
+
+  const committee = parseCommittee(await workspace.runCertda("calldata committee --json"));
+  assert.equal(await workspace.runCertda("calldata committee --json --epoch 0"), committeeJson);
+  const laterVerifier = await chain.deployVerifier(committee);
+  assert.equal(await laterVerifier.getVerdict(earlierCall), "UnknownEpoch");
+  await workspace.runCertda("prove --certificate certificate --offset 7 --length 9 --output proof");
+  const call = await workspace.printCalldata("verify-range-proof proof");
+  for (const contract of [verifier, laterVerifier]) {
+    assert.equal(await contract.readValue("getVoteKeys", 1), committee.vote_keys);
+    const [hash] = await contract.readValue<unknown[]>("getEpoch", 1);
+    assert.equal(hash, committee.amendment_hash);
+    const [{ epoch }, ...range] = await contract.readResult<[{ epoch: bigint }]>(call);
+    assert.deepEqual([epoch, ...range], [1n, 7n, bytesToHex(block.subarray(7, 16))]);
+  }
 });
 
 test("the calldata of a challenge is accepted for the vectors' certificates", async () => {
@@ -160,7 +195,9 @@ test("the calldata of a challenge is accepted for the vectors' certificates", as
 test("the deployment command names a wrong operand", async () => {
   for (const [stderr, ...operands] of [
     [/usage/, "verifier"],
-    [/expected the output of/, "verifier", "net/network.toml"],
+    [/expected the output of/, "verifier", "net/network.toml", "60"],
+    [/GRACE_PERIOD_SECONDS is "0"/, "verifier", "committee.json", "0"],
+    [/at most the verifier's grace period/, "settlement", verifierAddress, appId, "7201"],
     [/no contract exists/, "settlement", chain.client.account.address, appId, "60"],
     [/APP_ID must be/, "settlement", verifierAddress, "1234", "60"],
     [/must be below the network's retention/, "settlement", verifierAddress, appId, "3600"],

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { concat, type Hex } from "viem";
-import { Chain, getErrorName, type Contract } from "./chain.js";
+import { Chain, GRACE_PERIOD_SECONDS, getErrorName, type Contract } from "./chain.js";
 import { computeOpenedRange, findOpening } from "./fixtures.js";
 import {
   SigningCommittee,
@@ -32,32 +32,24 @@ const buildChallenge = (sequence: number) => [
   ...certifyInvalidEncoding(sequence),
 ];
 
-async function sendCall(contract: Contract, functionName: string, ...args: unknown[]) {
-  await contract.sendTransaction(contract.encodeCall(functionName, ...args));
-}
-
 /** Deploys a contract, and submits `sequences`. */
 async function createSettlement(...sequences: number[]): Promise<Contract> {
   const settlement = await chain.deploySettlement(verifier, appId, PERIOD_SECONDS);
   for (const sequence of sequences) {
-    await sendCall(settlement, "submitState", ...certifyState(sequence));
+    await settlement.sendCall("submitState", ...certifyState(sequence));
   }
   return settlement;
-}
-
-async function advanceTime(seconds: number): Promise<void> {
-  await chain.setTime((await chain.client.getBlock()).timestamp + BigInt(seconds));
 }
 
 test("a state is finalized from the end of its challenge period, once", async () => {
   const settlement = await createSettlement(0);
   await settlement.assertVerdict("AlreadySubmitted", "submitState", ...certifyState(0));
-  await advanceTime(PERIOD_SECONDS - 1);
+  await chain.advanceTime(PERIOD_SECONDS - 1);
   await settlement.assertVerdict("ChallengePeriodRunning", "finalizeState", 0);
-  await advanceTime(PERIOD_SECONDS);
+  await chain.advanceTime(PERIOD_SECONDS);
   await settlement.assertVerdict("NotFinalized", "getFinalizedStateRoot", 0);
   await settlement.assertVerdict("NotSubmitted", "finalizeState", 1);
-  await sendCall(settlement, "finalizeState", 0);
+  await settlement.sendCall("finalizeState", 0);
   assert.equal(await settlement.readValue("getFinalizedStateRoot", 0), getRoot(0));
   await settlement.assertVerdict("AlreadyFinalized", "finalizeState", 0);
   await settlement.assertVerdict("AlreadySubmitted", "submitState", ...certifyState(0));
@@ -106,18 +98,18 @@ test("a state is refused unless its block is stored until its challenge period e
 
 test("a challenge stops its state and the later ones, and no earlier one", async () => {
   const settlement = await createSettlement(0, 1, 2);
-  await sendCall(settlement, "challengeState", ...buildChallenge(1));
-  await advanceTime(PERIOD_SECONDS);
+  await settlement.sendCall("challengeState", ...buildChallenge(1));
+  await chain.advanceTime(PERIOD_SECONDS);
   await settlement.assertVerdict("ChainHasInvalidEncoding", "finalizeState", 1);
   await settlement.assertVerdict("ChainHasInvalidEncoding", "finalizeState", 2);
   await settlement.assertVerdict("ChainHasInvalidEncoding", "submitState", ...certifyState(3));
-  await sendCall(settlement, "finalizeState", 0);
+  await settlement.sendCall("finalizeState", 0);
 });
 
 test("an app cannot hide an invalid block by skipping its state", async () => {
   const settlement = await createSettlement(9);
-  await sendCall(settlement, "challengeState", ...buildChallenge(5));
-  await advanceTime(PERIOD_SECONDS);
+  await settlement.sendCall("challengeState", ...buildChallenge(5));
+  await chain.advanceTime(PERIOD_SECONDS);
   await settlement.assertVerdict("ChainHasInvalidEncoding", "finalizeState", 9);
 });
 
@@ -126,7 +118,7 @@ test("an invalid block without a state certificate is challenged through its des
   const [second = "0x", first = "0x"] = ancestors;
   const state = committee.certifySubject(latest);
   const settlement = await createSettlement();
-  await sendCall(settlement, "submitState", ...state);
+  await settlement.sendCall("submitState", ...state);
   const unlinked = encodeState(appId, 1, getBlobId(1), getRoot(1));
   const verdict = certifyInvalidEncoding(1);
   for (const [expected, descendant, headers] of [
@@ -146,25 +138,25 @@ test("an invalid block without a state certificate is challenged through its des
       headers,
     );
   }
-  await sendCall(settlement, "challengeAncestor", ...state, ...verdict, concat([second, first]));
+  await settlement.sendCall("challengeAncestor", ...state, ...verdict, concat([second, first]));
   assert.equal(await settlement.readValue("firstInvalidSequence"), 1n);
-  await advanceTime(PERIOD_SECONDS);
+  await chain.advanceTime(PERIOD_SECONDS);
   await settlement.assertVerdict("ChainHasInvalidEncoding", "finalizeState", 3);
 });
 
 test("a later challenge cannot undo an earlier one", async () => {
   const settlement = await createSettlement();
-  await sendCall(settlement, "challengeState", ...buildChallenge(5));
+  await settlement.sendCall("challengeState", ...buildChallenge(5));
   await settlement.assertVerdict("ChainHasInvalidEncoding", "challengeState", ...buildChallenge(6));
-  await sendCall(settlement, "challengeState", ...buildChallenge(4));
+  await settlement.sendCall("challengeState", ...buildChallenge(4));
   assert.equal(await settlement.readValue("firstInvalidSequence"), 4n);
 });
 
 test("a finalized state and its ancestors cannot be challenged", async () => {
   const settlement = await createSettlement(3, 5);
-  await advanceTime(PERIOD_SECONDS);
-  await sendCall(settlement, "finalizeState", 5);
-  await sendCall(settlement, "finalizeState", 3);
+  await chain.advanceTime(PERIOD_SECONDS);
+  await settlement.sendCall("finalizeState", 5);
+  await settlement.sendCall("finalizeState", 3);
   for (const [expected, sequence] of [
     ["ChallengeTooLate", 4],
     ["ChallengeTooLate", 5],
@@ -198,11 +190,105 @@ test("a range is checked against its state's block, until that is challenged", a
   const [blobId, opening]: [Hex, Hex] = [`0x${vector.blob_id}`, `0x${vector.opening}`];
   await settlement.assertVerdict("NotSubmitted", "verifyBlockRange", 1, opening);
   const state = certifyState(1, appId, blobId);
-  await sendCall(settlement, "submitState", ...state);
+  await settlement.sendCall("submitState", ...state);
   const range = await settlement.readValue("verifyBlockRange", 1, opening);
   assert.deepEqual(range, computeOpenedRange(vector));
   await settlement.assertVerdict("WrongBlobId", "verifyBlockRange", 0, opening);
   const verdict = committee.certifySubject(encodeInvalidEncoding(appId, blobId));
-  await sendCall(settlement, "challengeState", ...state, ...verdict);
+  await settlement.sendCall("challengeState", ...state, ...verdict);
   await settlement.assertVerdict("ChainHasInvalidEncoding", "verifyBlockRange", 1, opening);
+});
+
+/** A settlement contract with its own verifier, and the amendment that ends epoch 0. */
+async function prepareEpochChange() {
+  const ownVerifier = await chain.deployVerifier(committee);
+  const [amendment, next] = committee.certifyAmendment([0]);
+  return {
+    settlement: await chain.deploySettlement(ownVerifier, appId, PERIOD_SECONDS),
+    submitAmendment: () => ownVerifier.sendCall("submitAmendment", ...amendment),
+    next,
+  };
+}
+
+test("a state is refused unless its epoch is accepted until its challenge period ends", async () => {
+  const { settlement, submitAmendment } = await prepareEpochChange();
+  await submitAmendment();
+  await chain.advanceTime(GRACE_PERIOD_SECONDS - PERIOD_SECONDS + 1);
+  await settlement.assertVerdict("EpochExpiresTooEarly", "submitState", ...certifyState(0));
+  await chain.advanceTime(GRACE_PERIOD_SECONDS - PERIOD_SECONDS);
+  await settlement.sendCall("submitState", ...certifyState(0));
+  await chain.advanceTime(PERIOD_SECONDS - 1);
+  await settlement.assertVerdict("valid", "challengeState", ...buildChallenge(0));
+  await chain.advanceTime(PERIOD_SECONDS);
+  await settlement.sendCall("finalizeState", 0);
+
+  const errorName = await chain
+    .deploySettlement(verifier, appId, GRACE_PERIOD_SECONDS + 1)
+    .catch(getErrorName);
+  assert.equal(errorName, "ChallengePeriodExceedsGracePeriod");
+});
+
+test("the next committee's certificate challenges a state of the previous epoch", async () => {
+  const { settlement, submitAmendment, next } = await prepareEpochChange();
+  await settlement.sendCall("submitState", ...certifyState(0));
+  const challenge = [
+    ...certifyState(0),
+    ...next.certifySubject(encodeInvalidEncoding(appId, getBlobId(0))),
+  ];
+  await settlement.assertVerdict("UnknownEpoch", "challengeState", ...challenge);
+  await submitAmendment();
+  await settlement.sendCall("challengeState", ...challenge);
+  await chain.advanceTime(PERIOD_SECONDS);
+  await settlement.assertVerdict("ChainHasInvalidEncoding", "finalizeState", 0);
+});
+
+test("after the grace period, retired keys can neither submit nor challenge", async () => {
+  const { settlement, submitAmendment, next } = await prepareEpochChange();
+  await submitAmendment();
+  await chain.advanceTime(GRACE_PERIOD_SECONDS);
+  const state = next.certifySubject(encodeState(appId, 0, getBlobId(0), getRoot(0)));
+  const verdict = next.certifySubject(encodeInvalidEncoding(appId, getBlobId(0)));
+  for (const [functionName, ...args] of [
+    ["submitState", ...certifyState(0)],
+    ["challengeState", ...state, ...certifyInvalidEncoding(0)],
+    ["challengeState", ...certifyState(0), ...verdict],
+    ["recordInvalidEncoding", ...certifyInvalidEncoding(0)],
+  ] as const) {
+    await settlement.assertVerdict("ExpiredEpoch", functionName, ...args);
+  }
+  await settlement.assertVerdict("valid", "submitState", ...state);
+});
+
+test("a recorded invalid encoding outlasts its epoch, and stops only its own block", async () => {
+  const { settlement, submitAmendment, next } = await prepareEpochChange();
+  await settlement.assertVerdict("WrongSubject", "recordInvalidEncoding", ...certifyState(0));
+  const foreign = certifyInvalidEncoding(0, createHash("other app"));
+  await settlement.assertVerdict("WrongApp", "recordInvalidEncoding", ...foreign);
+  await settlement.sendCall("recordInvalidEncoding", ...certifyInvalidEncoding(0));
+  await submitAmendment();
+  await chain.advanceTime(GRACE_PERIOD_SECONDS);
+  const [latest = "0x", ...ancestors] = encodeChain(appId, 3, getBlobId);
+  const state = next.certifySubject(latest);
+  await settlement.sendCall("submitState", ...state);
+  const certificates = [...state, ...certifyInvalidEncoding(0)];
+  await settlement.assertVerdict("ExpiredEpoch", "challengeState", ...certificates);
+  await settlement.sendCall("challengeAncestor", ...certificates, concat(ancestors));
+  assert.equal(await settlement.readValue("firstInvalidSequence"), 0n);
+});
+
+test("a state's block is stored for the retention of the state's own epoch", async () => {
+  const otherChain = await Chain.start("osaka", "--timestamp", String(TIMESTAMP_MS / 1000n));
+  const first = new SigningCommittee(4, 2000 * PERIOD_SECONDS);
+  const otherVerifier = await otherChain.deployVerifier(first);
+  const settlement = await otherChain.deploySettlement(otherVerifier, appId, PERIOD_SECONDS);
+  const [amendment, next] = first.certifyAmendment([], { retentionMs: 0 });
+  await otherVerifier.sendCall("submitAmendment", ...amendment);
+  await otherChain.advanceTime(2 * PERIOD_SECONDS);
+  const state = encodeState(appId, 0, getBlobId(0), getRoot(0));
+  await settlement.assertVerdict(
+    "BlockExpiresTooEarly",
+    "submitState",
+    ...first.certifySubject(state),
+  );
+  await settlement.assertVerdict("valid", "submitState", ...next.certifySubject(state));
 });

@@ -7,7 +7,13 @@ import { zeroHash } from "viem";
 import { COMPRESSION_SOURCE_PATH, generateCompressionSource } from "../tools/compression-source.js";
 import { parseCommittee } from "../tools/deployment.js";
 import { Chain } from "./chain.js";
-import { Workspace, certificateVectors, computeOpenedRange, rangeVectors } from "./fixtures.js";
+import {
+  Workspace,
+  certificateVectors,
+  computeOpenedRange,
+  rangeVectors,
+  toErrorName,
+} from "./fixtures.js";
 import { SigningCommittee } from "./signing-committee.js";
 
 const workspace = new Workspace();
@@ -16,12 +22,6 @@ writeFileSync(workspace.resolvePath("net/network.toml"), certificateVectors.netw
 const committee = parseCommittee(await workspace.runCertda("calldata committee --json"));
 const chain = await Chain.start();
 const verifier = await chain.deployVerifier(committee);
-
-/** `too_few_signers` becomes `TooFewSigners`. */
-function toErrorName(code: string): string {
-  if (code === "valid") return code;
-  return code.replace(/(?:^|_)(.)/g, (_, letter: string) => letter.toUpperCase());
-}
 
 const { certificates, invalid_files, state_chain, equivocation_proofs } = certificateVectors;
 for (const vector of [...certificates, ...invalid_files, ...state_chain]) {

@@ -3,20 +3,17 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import {
-  bytesToHex,
-  concat,
-  encodeDeployData,
-  hexToBytes,
-  numberToHex,
-  size,
-  slice,
-  type Hex,
-} from "viem";
+import { concat, encodeDeployData, numberToHex, size, slice, type Hex } from "viem";
 import { deployContract, readArtifact } from "../tools/deployment.js";
 import { Chain, getErrorName } from "./chain.js";
 import { findOpening } from "./fixtures.js";
-import { SigningCommittee, createHash, encodeState, listIndexes } from "./signing-committee.js";
+import {
+  SigningCommittee,
+  createHash,
+  encodeState,
+  flipBit,
+  listIndexes,
+} from "./signing-committee.js";
 
 const MODULUS = bls12_381.fields.Fp.ORDER;
 
@@ -27,12 +24,6 @@ const state = encodeState(createHash("app"), 7, createHash("blob"), createHash("
 const [file, signatureY] = committee.certifySubject(state, [0, 1, 3]);
 
 const encodeElement = (value: bigint) => numberToHex(value, { size: 48 });
-
-function flipBit(input: Hex, bitIndex: number): Hex {
-  const bytes = hexToBytes(input);
-  bytes[bitIndex >> 3] = (bytes[bitIndex >> 3] ?? 0) ^ (1 << (bitIndex % 8));
-  return bytesToHex(bytes);
-}
 
 for (const count of [4, 5, 6, 8, 64, 65, 129, 1024]) {
   test(`${count} validators need exactly a quorum`, async () => {
@@ -56,7 +47,10 @@ for (const count of [4, 5, 6, 8, 64, 65, 129, 1024]) {
 
 test("votes of another epoch are refused", async () => {
   const signed = committee.certifySubject(state, undefined, 1);
-  await verifier.assertVerdict("InvalidSignature", "verifyCertificate", ...signed);
+  await verifier.assertVerdict("UnknownEpoch", "verifyCertificate", ...signed);
+  // The same votes in a file of epoch 0. The epoch is before the bitmap's one byte and the signature.
+  const relabeled = concat([slice(file, 0, -49), slice(signed[0], -49)]);
+  await verifier.assertVerdict("InvalidSignature", "verifyCertificate", relabeled, "0x");
   await verifier.assertVerdict("UnknownEpoch", "getVoteKeys", 1);
 });
 
@@ -110,7 +104,15 @@ test("an opening is refused with a flipped bit outside its offset and length", a
 
 /** The name of the error with which the verifier's constructor reverts. */
 async function getDeploymentError(target: Chain, count: number, tables: Hex[]): Promise<string> {
-  const args = [committee.network_id, count, committee.retention_ms, tables];
+  const args = [
+    committee.network_id,
+    count,
+    1,
+    0,
+    committee.amendment_hash,
+    committee.retention_ms,
+    tables,
+  ];
   const data = encodeDeployData({ ...readArtifact("CertdaVerifier"), args });
   return target.client.call({ data }).then(() => "valid", getErrorName);
 }

@@ -27,7 +27,8 @@ const input = {
     evmVersion: "prague",
     // The optimizer of the IR pipeline runs out of memory on the unrolled compression function.
     viaIR: false,
-    optimizer: { enabled: true, runs: 1_000_000 },
+    // With 1,000,000 runs the verifier exceeds the code size limit of 24,576 bytes.
+    optimizer: { enabled: true, runs: 100_000 },
     outputSelection: { "*": { "*": ["abi", "evm.bytecode.object"] } },
   },
 };

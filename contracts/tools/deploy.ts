@@ -11,7 +11,7 @@ import {
   readArtifact,
 } from "./deployment.js";
 
-const USAGE = `usage: npm run deploy verifier COMMITTEE_FILE
+const USAGE = `usage: npm run deploy verifier COMMITTEE_FILE GRACE_PERIOD_SECONDS
        npm run deploy settlement VERIFIER_ADDRESS APP_ID CHALLENGE_PERIOD_SECONDS
 ETH_RPC_URL names the chain, and PRIVATE_KEY the account that pays.`;
 
@@ -21,34 +21,46 @@ function parseHex32(name: string, text: string): Hex {
   return `0x${digits}`;
 }
 
+function parseSeconds(name: string, text: string): number {
+  if (!/^[1-9]\d{0,8}$/.test(text)) {
+    throw new Error(`${name} is "${text}", expected a positive integer of at most 9 digits`);
+  }
+  return Number(text);
+}
+
 async function runCommand([contract, ...operands]: string[]): Promise<Address> {
   const { ETH_RPC_URL: rpcUrl, PRIVATE_KEY: privateKey, INIT_CWD: directory = "" } = process.env;
   if (!rpcUrl || !privateKey) throw new Error(USAGE);
   const client = createChainClient(rpcUrl, parseHex32("PRIVATE_KEY", privateKey));
-  if (contract === "verifier" && operands.length === 1) {
+  if (contract === "verifier" && operands.length === 2) {
+    const [path = "", period = ""] = operands;
+    const gracePeriodSeconds = parseSeconds("GRACE_PERIOD_SECONDS", period);
     // npm changes the working directory, and names the caller's in INIT_CWD.
-    const text = readFileSync(resolve(directory, ...operands), "utf8");
-    return deployVerifier(client, parseCommittee(text));
+    const text = readFileSync(resolve(directory, path), "utf8");
+    return deployVerifier(client, parseCommittee(text), gracePeriodSeconds);
   }
   if (contract !== "settlement" || operands.length !== 3) throw new Error(USAGE);
   const [verifier = "", appId = "", period = ""] = operands;
-  if (!/^[1-9]\d*$/.test(period)) {
-    throw new Error(`CHALLENGE_PERIOD_SECONDS is "${period}", expected a positive integer`);
-  }
+  const periodSeconds = parseSeconds("CHALLENGE_PERIOD_SECONDS", period);
   const address = getAddress(verifier);
   if (!(await client.getCode({ address }))) throw new Error(`no contract exists at ${address}`);
   const { abi } = readArtifact("CertdaVerifier");
-  const retentionMs = (await client.readContract({
-    address,
-    abi,
-    functionName: "retentionMs",
-  })) as bigint;
+  const readValue = (functionName: string, ...args: unknown[]) =>
+    client.readContract({ address, abi, functionName, args });
+  const gracePeriodSeconds = (await readValue("gracePeriodSeconds")) as number;
+  if (periodSeconds > gracePeriodSeconds) {
+    throw new Error(
+      `CHALLENGE_PERIOD_SECONDS is ${period}, and must be at most the verifier's grace period of ${String(gracePeriodSeconds)} s`,
+    );
+  }
+  const latestEpoch = await readValue("latestEpoch");
+  const [, retentionMs] = (await readValue("getEpoch", latestEpoch)) as [Hex, bigint];
   if (retentionMs > 0n && 1000n * BigInt(period) >= retentionMs) {
     throw new Error(
       `CHALLENGE_PERIOD_SECONDS is ${period}, and must be below the network's retention of ${String(retentionMs)} ms`,
     );
   }
-  const args = [address, parseHex32("APP_ID", appId), BigInt(period)];
+  const args = [address, parseHex32("APP_ID", appId), periodSeconds];
   return deployContract(client, "CertdaSettlement", args);
 }
 

@@ -24,6 +24,8 @@ export type ChainClient = ReturnType<typeof createChainClient>;
 export interface Committee {
   network_id: Hex;
   validator_count: number;
+  epoch: number;
+  amendment_hash: Hex;
   /** Zero if the retention is unlimited. */
   retention_ms: number;
   vote_keys: Hex;
@@ -42,15 +44,17 @@ export function readArtifact(name: ContractName): { abi: Abi; bytecode: Hex } {
 export function parseCommittee(text: string): Committee {
   const json = text.trim();
   const fields = (json.startsWith("{") ? JSON.parse(json) : {}) as Partial<Committee>;
-  const { network_id, validator_count, retention_ms, vote_keys } = fields;
+  const { network_id, validator_count, epoch, amendment_hash, retention_ms, vote_keys } = fields;
   const isValid =
     isHex(network_id) &&
+    isHex(amendment_hash) &&
+    typeof epoch === "number" &&
     isHex(vote_keys) &&
     typeof validator_count === "number" &&
     typeof retention_ms === "number" &&
     size(vote_keys) === validator_count * KEY_BYTES;
   if (!isValid) throw new Error("expected the output of `certda calldata committee --json`");
-  return { network_id, validator_count, retention_ms, vote_keys };
+  return { network_id, validator_count, epoch, amendment_hash, retention_ms, vote_keys };
 }
 
 export async function deployContract(
@@ -67,12 +71,24 @@ export async function deployContract(
 }
 
 /** Sends one transaction for each 64 validators, and one for the verifier. */
-export async function deployVerifier(client: ChainClient, committee: Committee): Promise<Address> {
+export async function deployVerifier(
+  client: ChainClient,
+  committee: Committee,
+  gracePeriodSeconds: number,
+): Promise<Address> {
   const keyTables = [];
   for (let start = 0; start < size(committee.vote_keys); start += KEY_TABLE_BYTES) {
     const keys = slice(committee.vote_keys, start, start + KEY_TABLE_BYTES);
     keyTables.push(await deployContract(client, "DataContract", [keys]));
   }
-  const args = [committee.network_id, committee.validator_count, committee.retention_ms, keyTables];
+  const args = [
+    committee.network_id,
+    committee.validator_count,
+    gracePeriodSeconds,
+    committee.epoch,
+    committee.amendment_hash,
+    committee.retention_ms,
+    keyTables,
+  ];
   return deployContract(client, "CertdaVerifier", args);
 }

@@ -34,6 +34,11 @@ library Blake3 {
         return hashChunk(IV, message, 0, ROOT);
     }
 
+    /// The unkeyed hash of any number of chunks.
+    function hashLongMessage(bytes memory message) internal pure returns (bytes32) {
+        return hashSubtree(message, 0, message.length, ROOT);
+    }
+
     /// The chaining value of `chunk`, or its hash. `flags` may have `KEYED_HASH` and `ROOT`.
     /// `chunkIndex` is below 2^32.
     function hashChunk(
@@ -75,8 +80,43 @@ library Blake3 {
         bytes32 right,
         uint256 flags
     ) internal pure returns (bytes32) {
+        return compressPair(key, left, right, flags | KEYED_HASH);
+    }
+
+    /// The largest power of two below `width`, which exceeds the power of two `minWidth`.
+    function computeLeftWidth(uint256 width, uint256 minWidth) internal pure returns (uint256) {
+        while (minWidth << 1 < width) minWidth <<= 1;
+        return minWidth;
+    }
+
+    function hashSubtree(
+        bytes memory message,
+        uint256 start,
+        uint256 end,
+        uint256 rootFlag
+    ) private pure returns (bytes32) {
+        unchecked {
+            if (end - start <= CHUNK_BYTES) {
+                bytes memory chunk = new bytes(end - start);
+                assembly {
+                    mcopy(add(chunk, 32), add(add(message, 32), start), mload(chunk))
+                }
+                return hashChunk(IV, chunk, start / CHUNK_BYTES, rootFlag);
+            }
+            uint256 middle = start + computeLeftWidth(end - start, CHUNK_BYTES);
+            bytes32 left = hashSubtree(message, start, middle, 0);
+            return compressPair(IV, left, hashSubtree(message, middle, end, 0), PARENT | rootFlag);
+        }
+    }
+
+    function compressPair(
+        bytes32 key,
+        bytes32 left,
+        bytes32 right,
+        uint256 flags
+    ) private pure returns (bytes32) {
         (uint256 low, uint256 high) = unpackLanes(key);
-        uint256 parameters = (BLOCK_BYTES << 128) | ((flags | KEYED_HASH) << 192);
+        uint256 parameters = (BLOCK_BYTES << 128) | (flags << 192);
         (low, high) = compressBlock(low, high, parameters, left, right);
         return packLanes(low, high);
     }

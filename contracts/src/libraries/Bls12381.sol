@@ -73,6 +73,18 @@ library Bls12381 {
         return abi.encode(words);
     }
 
+    /// Returns the 96-byte form of the finite G2 point at the start of `point`. Only one point on
+    /// the curve with reduced coordinates has that form, so the caller must check both.
+    function compressG2(bytes memory point) internal pure returns (bytes memory) {
+        uint256[8] memory words = abi.decode(point, (uint256[8]));
+        // The imaginary part of y decides its sign, unless that is zero.
+        uint256 index = words[6] | words[7] == 0 ? 4 : 6;
+        (uint256 high, uint256 low) = negateElement(words[index], words[index + 1]);
+        uint256 flags = isGreater(words[index], words[index + 1], high, low) ? 0xa0 : 0x80;
+        uint128 flaggedHigh = uint128(words[2] | (flags << 120));
+        return abi.encodePacked(flaggedHigh, words[3], uint128(words[0]), words[1]);
+    }
+
     /// `hash_to_curve` of RFC 9380, with `expand_message_xmd`.
     function hashToG1(bytes memory message) private view returns (bytes memory) {
         bytes32 seed = sha256(abi.encodePacked(bytes32(0), bytes32(0), message, hex"008000", TAG));

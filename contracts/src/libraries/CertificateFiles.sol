@@ -15,34 +15,43 @@ library CertificateFiles {
 
     uint256 private constant HEADER_BYTES = 40;
 
-    /// Checks the file's header. Returns the epoch of its certificate, and its body.
+    /// Checks the file's header. Returns its version and its body.
     function openFile(
         bytes calldata file,
         bytes32 networkId,
         uint8 fileKind
-    ) internal pure returns (uint64 epoch, bytes calldata body) {
+    ) internal pure returns (uint8 version, bytes calldata body) {
         require(file.readBytes(0, 6) == "certda", ICertdaVerifier.WrongMagic());
-        uint8 version = uint8(bytes1(file.readBytes(6, 1)));
-        require(version == 1, ICertdaVerifier.UnsupportedVersion(version));
+        version = uint8(bytes1(file.readBytes(6, 1)));
+        require(version == 1 || version == 2, ICertdaVerifier.UnsupportedVersion(version));
         bytes32 actualNetworkId = file.readBytes(7, 32);
         require(actualNetworkId == networkId, ICertdaVerifier.WrongNetwork(actualNetworkId));
         require(uint8(bytes1(file.readBytes(39, 1))) == fileKind, ICertdaVerifier.Malformed());
-        // The votes in a file of version 1 are those of epoch 0.
-        return (0, file[HEADER_BYTES:]);
+        return (version, file[HEADER_BYTES:]);
     }
 
-    /// Parses the certificate at the start of `body` into `certificate`, apart from its epoch.
+    /// Parses the certificate at the start of `body` into `certificate`.
+    /// Returns the certificate's part from its bitmap's length on, and what follows that in `body`.
     function readCertificate(
         bytes calldata body,
         Certificate memory certificate
-    ) internal pure returns (bytes calldata signers, bytes calldata signature, uint256 end) {
-        end = readSubject(body, certificate);
+    ) internal pure returns (bytes calldata votes, bytes calldata rest) {
+        uint256 end = readSubject(body, certificate);
         certificate.subjectHash = hashSubject(body[:end]);
         certificate.timestampMs = body.readInteger(end, 8);
-        signers = body.readSlice(end + 12, body.readInteger(end + 8, 4));
-        end += 12 + signers.length;
-        signature = body.readSlice(end, Bls12381.SIGNATURE_BYTES);
-        end += Bls12381.SIGNATURE_BYTES;
+        certificate.epoch = body.readInteger(end + 10, 2);
+        uint256 length = 4 + body.readInteger(end + 8, 2) + Bls12381.SIGNATURE_BYTES;
+        return (body.readSlice(end + 8, length), body[end + 8 + length:]);
+    }
+
+    /// `votes` is the bitmap's length, the epoch, the bitmap and the signature, and nothing else.
+    function splitVotes(
+        bytes calldata votes
+    ) internal pure returns (bytes calldata signers, bytes calldata signature) {
+        signers = votes.readSlice(4, votes.readInteger(0, 2));
+        signature = votes.readSlice(4 + signers.length, Bls12381.SIGNATURE_BYTES);
+        uint256 length = 4 + signers.length + Bls12381.SIGNATURE_BYTES;
+        require(votes.length == length, ICertdaVerifier.Malformed());
     }
 
     /// Parses the subject at the start of `headers` into `header`, and returns what follows it.

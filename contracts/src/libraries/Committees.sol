@@ -9,6 +9,8 @@ import { Bls12381, G2_BYTES } from "./Bls12381.sol";
 struct Committee {
     /// A `DataContract` with the negated sum of all keys, then each key table's address in 32 bytes.
     address record;
+    /// As in `ICertdaVerifier.getEpoch`. It shares the storage slot of `record`.
+    uint64 expiresAt;
 }
 
 /// @notice Vote keys are stored in key tables: `DataContract`s with 64 G2 points, in the order of
@@ -33,7 +35,35 @@ library Committees {
             addKey(operands, table, index);
         }
         bytes memory record = abi.encodePacked(Bls12381.negateG2(operands), keyTables);
-        return Committee({ record: address(new DataContract(record)) });
+        return Committee({ record: createDataContract(record), expiresAt: type(uint64).max });
+    }
+
+    /// Returns `committee` with `voteKeys` in `seats`, which are ascending and below
+    /// `validatorCount`. It copies only the tables that change.
+    function replaceKeys(
+        Committee memory committee,
+        uint256 validatorCount,
+        uint256[] memory seats,
+        bytes calldata voteKeys
+    ) internal returns (Committee memory) {
+        if (seats.length == 0) return committee;
+        bytes memory record = readData(committee.record);
+        address[] memory keyTables = new address[](countTables(validatorCount));
+        uint256 index = 0;
+        for (uint256 tableIndex = 0; tableIndex < keyTables.length; ++tableIndex) {
+            keyTables[tableIndex] = getTable(record, tableIndex);
+            bytes memory keys;
+            for (; index < seats.length && seats[index] / KEYS_PER_TABLE == tableIndex; ++index) {
+                if (keys.length == 0) keys = readData(keyTables[tableIndex]);
+                uint256 start = (seats[index] % KEYS_PER_TABLE) * G2_BYTES;
+                assembly {
+                    let source := add(voteKeys.offset, mul(index, G2_BYTES))
+                    calldatacopy(add(add(keys, 32), start), source, G2_BYTES)
+                }
+            }
+            if (keys.length > 0) keyTables[tableIndex] = createDataContract(keys);
+        }
+        return createCommittee(validatorCount, keyTables);
     }
 
     /// Returns the negated sum of the signers' keys, and reverts unless they are a quorum. It adds
@@ -79,6 +109,10 @@ library Committees {
         for (uint256 tableIndex = 0; tableIndex < countTables(validatorCount); ++tableIndex) {
             keys = bytes.concat(keys, readData(getTable(record, tableIndex)));
         }
+    }
+
+    function createDataContract(bytes memory data) private returns (address) {
+        return address(new DataContract(data));
     }
 
     /// Adds the key of validator `index` to the first point of `operands`.

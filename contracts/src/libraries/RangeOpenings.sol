@@ -56,7 +56,7 @@ library RangeOpenings {
                 ICertdaVerifier.WrongDataLength()
             );
             require(
-                hashLeaves(traversal, 0, 2 * computeLeftWidth(validatorCount, 1)) ==
+                hashLeaves(traversal, 0, 2 * Blake3.computeLeftWidth(validatorCount, 1)) ==
                     opening.readBytes(40, 32) &&
                     traversal.siblingAddress == traversal.siblingsEndAddress,
                 ICertdaVerifier.WrongRoot()
@@ -176,7 +176,7 @@ library RangeOpenings {
                 return
                     Blake3.hashChunk(traversal.leafKey, chunk, start / Blake3.CHUNK_BYTES, flags);
             }
-            uint256 middle = start + computeLeftWidth(end - start, Blake3.CHUNK_BYTES);
+            uint256 middle = start + Blake3.computeLeftWidth(end - start, Blake3.CHUNK_BYTES);
             bytes32 left = hashSpan(traversal, start, middle, 0);
             bytes32 right = hashSpan(traversal, middle, end, 0);
             return Blake3.hashPair(traversal.leafKey, left, right, Blake3.PARENT | rootFlag);
@@ -218,12 +218,6 @@ library RangeOpenings {
         uint256 blobEnd
     ) private pure returns (bool) {
         return blobStart < traversal.rangeEnd && traversal.rangeStart < blobEnd;
-    }
-
-    /// The largest power of two below `width`, which exceeds the power of two `minWidth`.
-    function computeLeftWidth(uint256 width, uint256 minWidth) private pure returns (uint256) {
-        while (minWidth << 1 < width) minWidth <<= 1;
-        return minWidth;
     }
 
     function findChunkStart(uint256 offset, uint256 fragmentLength) private pure returns (uint256) {

@@ -6,7 +6,10 @@ use crate::input::read_unverified_artifact;
 use crate::options::GlobalOptions;
 use crate::output::{print_result, write_standard_output};
 use anyhow::Result;
-use certda_core::{Artifact, Certificate, Network, RangeProof, Subject, encode};
+use certda_core::{
+    Artifact, BlsPublicKey, BlsSignature, Certificate, Committee, Epoch, Network, RangeProof,
+    Subject, encode,
+};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 
@@ -14,8 +17,18 @@ const WORD_BYTES: usize = 32;
 
 #[derive(clap::Subcommand)]
 pub enum CalldataCommand {
-    /// Print the network id, the retention and the vote keys, for the deployment of a verifier
-    Committee,
+    /// Print an epoch's hash, retention and vote keys, for the deployment of a verifier
+    Committee {
+        /// The default is the latest known epoch
+        #[arg(long)]
+        epoch: Option<u16>,
+    },
+    /// Call the verifier's submitAmendment
+    SubmitAmendment {
+        /// The epoch that the amendment begins. The default is the latest known epoch
+        #[arg(long)]
+        epoch: Option<u16>,
+    },
     /// Call the verifier's verifyCertificate
     VerifyCertificate {
         /// A certificate of any kind
@@ -48,6 +61,11 @@ pub enum CalldataCommand {
         /// The --output-dir of `audit check-pending`
         directory: PathBuf,
     },
+    /// Call the settlement contract's recordInvalidEncoding
+    RecordInvalidEncoding {
+        /// The certificate of an invalid encoding
+        file: PathBuf,
+    },
     /// Call the settlement contract's verifyBlockRange, which also succeeds for an unchallenged
     /// invalid encoding
     VerifyBlockRange {
@@ -60,6 +78,7 @@ pub enum CalldataCommand {
 #[derive(Clone, Copy)]
 struct Function(&'static str, u32);
 
+const SUBMIT_AMENDMENT: Function = Function("submitAmendment(bytes,bytes,bytes)", 0x359f_8328);
 const VERIFY_CERTIFICATE: Function = Function("verifyCertificate(bytes,bytes)", 0xf2ed_22c8);
 const VERIFY_RANGE_PROOF: Function = Function("verifyRangeProof(bytes,bytes)", 0x035a_aaa2);
 const VERIFY_OPENING: Function = Function("verifyOpening(bytes32,bytes)", 0xc8e7_c8a9);
@@ -69,6 +88,8 @@ const CHALLENGE_ANCESTOR: Function = Function(
     "challengeAncestor(bytes,bytes,bytes,bytes,bytes)",
     0x292e_2c41,
 );
+const RECORD_INVALID_ENCODING: Function =
+    Function("recordInvalidEncoding(bytes,bytes)", 0xf9c9_0157);
 const VERIFY_BLOCK_RANGE: Function = Function("verifyBlockRange(uint64,bytes)", 0x5a46_e8f7);
 
 enum Argument {
@@ -79,14 +100,20 @@ enum Argument {
 pub fn run_calldata(options: &GlobalOptions, command: CalldataCommand) -> Result<()> {
     let network = &*options.read_network()?;
     let (function, arguments) = match command {
-        CalldataCommand::Committee => return print_committee(options, network),
+        CalldataCommand::Committee { epoch } => {
+            return print_committee(options, network, get_committee(network, epoch)?);
+        }
+        CalldataCommand::SubmitAmendment { epoch } => (
+            SUBMIT_AMENDMENT,
+            encode_amendment(get_committee(network, epoch)?)?,
+        ),
         CalldataCommand::VerifyCertificate { file } => {
             let certificate = read_certificate(&file, network)?;
             (VERIFY_CERTIFICATE, encode_certificate(network, certificate))
         }
         CalldataCommand::VerifyRangeProof { file } => {
             let proof = read_range_proof(&file, network)?;
-            let signature_y = encode_signature_y(&proof.certificate);
+            let signature_y = encode_signature_y(&proof.certificate.signature);
             let file = Artifact::RangeProof(proof).to_bytes(network.id());
             (VERIFY_RANGE_PROOF, vec![Argument::Bytes(file), signature_y])
         }
@@ -112,6 +139,19 @@ pub fn run_calldata(options: &GlobalOptions, command: CalldataCommand) -> Result
             CHALLENGE_ANCESTOR,
             encode_ancestor_challenge(network, &directory)?,
         ),
+        CalldataCommand::RecordInvalidEncoding { file } => {
+            let certificate = read_certificate(&file, network)?;
+            if !matches!(certificate.subject, Subject::InvalidEncoding { .. }) {
+                return Err(build_kind_error(
+                    &file,
+                    "the certificate of an invalid encoding",
+                ));
+            }
+            (
+                RECORD_INVALID_ENCODING,
+                encode_certificate(network, certificate),
+            )
+        }
         CalldataCommand::VerifyBlockRange { file } => {
             let proof = read_range_proof(&file, network)?;
             let sequence = encode_integer(get_sequence(&file, &proof.certificate)?);
@@ -126,23 +166,57 @@ pub fn run_calldata(options: &GlobalOptions, command: CalldataCommand) -> Result
     write_standard_output(format!("{calldata}\n").as_bytes())
 }
 
-/// Prints each key as a G2 point of EIP-2537. Reading `network` has checked its proof of possession.
-fn print_committee(options: &GlobalOptions, network: &Network) -> Result<()> {
-    // The contracts verify only certificates of epoch 0.
-    let committee = network.first_committee();
-    let mut vote_keys = Vec::new();
-    for validator in committee.validators() {
-        for coordinate in validator.vote_key.to_coordinates()? {
-            vote_keys.extend([0; 16].into_iter().chain(coordinate));
-        }
-    }
+fn get_committee(network: &Network, epoch: Option<u16>) -> Result<&Committee> {
+    let (latest, epoch) = (network.epoch(), epoch.map_or(network.epoch(), Epoch));
+    network.get_committee(epoch).ok_or_else(|| {
+        ExitReason::Unavailable.to_error(format!(
+            "--epoch is {epoch}, and the latest known epoch is {latest}; run `certda network update`"
+        ))
+    })
+}
+
+/// Reading `network` has checked each key's proof of possession.
+fn print_committee(
+    options: &GlobalOptions,
+    network: &Network,
+    committee: &Committee,
+) -> Result<()> {
+    let vote_keys = encode_vote_keys(committee.validators().iter().map(|info| &info.vote_key))?;
     let committee = json!({
         "network_id": format_hex(&network.id().0),
         "validator_count": network.validators().len(),
+        "epoch": committee.epoch().0,
+        "amendment_hash": format_hex(&committee.hash().0),
         "retention_ms": (committee.parameters().retention).map_or(0, |retention| retention.as_millis()),
         "vote_keys": format_hex(&vote_keys),
     });
     print_result(options.json, &committee)
+}
+
+/// The certified amendment that defines `committee`, its `signatureY`, and its new vote keys.
+fn encode_amendment(committee: &Committee) -> Result<Vec<Argument>> {
+    let certified = committee.amendment().ok_or_else(|| {
+        ExitReason::NotFound.to_error(
+            "epoch 0 has no amendment; if the network is in a later epoch, run `certda network update`",
+        )
+    })?;
+    let changes = certified.amendment.seat_changes.iter();
+    Ok(vec![
+        Argument::Bytes(encode(certified)),
+        encode_signature_y(&certified.certificate.signature),
+        Argument::Bytes(encode_vote_keys(changes.map(|change| &change.vote_key))?),
+    ])
+}
+
+/// Encodes each key as a G2 point of EIP-2537.
+fn encode_vote_keys<'a>(keys: impl Iterator<Item = &'a BlsPublicKey>) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    for key in keys {
+        for coordinate in key.to_coordinates()? {
+            bytes.extend([0; 16].into_iter().chain(coordinate));
+        }
+    }
+    Ok(bytes)
 }
 
 fn read_certificate(path: &Path, network: &Network) -> Result<Certificate> {
@@ -206,13 +280,13 @@ fn encode_ancestor_challenge(network: &Network, directory: &Path) -> Result<Vec<
 
 /// The certificate's file, and its `signatureY`.
 fn encode_certificate(network: &Network, certificate: Certificate) -> Vec<Argument> {
-    let signature_y = encode_signature_y(&certificate);
+    let signature_y = encode_signature_y(&certificate.signature);
     let file = Artifact::Certificate(certificate).to_bytes(network.id());
     vec![Argument::Bytes(file), signature_y]
 }
 
-fn encode_signature_y(certificate: &Certificate) -> Argument {
-    let hint = certificate.signature.compute_hint();
+fn encode_signature_y(signature: &BlsSignature) -> Argument {
+    let hint = signature.compute_hint();
     Argument::Bytes(hint.map(|hint| hint.0.to_vec()).unwrap_or_default())
 }
 
