@@ -57,3 +57,14 @@ at any point, so a read that others wait for runs as its own task.
 
 A range of blocks is the auditor's replay with a smaller buffer. It reserves that buffer in the read budget, and starts again with a larger reservation when it meets a blob above 1 MiB.
 Ranges do not use the cache of hot blobs: a replay would evict it.
+
+## What remains
+
+[The figures](../docs/gateway.md#performance) are from `scripts/bench-streams`. The earlier ones at the top were not repeated beside them.
+
+- **10,000 followers of one app** add 22 to 31 ms to the p99 of writes, and 50 to 60 ms to that of the lag. The likely cause, not profiled, is that all their tasks wake at once on the threads that also run the writes.
+- **A replay of 512 KiB blocks reaches about 320 MB/s on one core, and four times that on eight.** The aim was 700 MB/s and six times. A profile on a busy machine, where a run reached 460 to 505 MB/s, had BLAKE3 at 27%,
+  copies, comparisons and zeroing at 23%, the kernel at 19%, Reed-Solomon at 7% and AES-GCM at 3%. Most of the copies are in the codec.
+- Wrong guess: batches that fit the L3 cache would make those copies cheap. For 1,195 blocks on a busy machine, two runs each, four batches of 16 MiB took 1.46 and 1.61 s of CPU,
+  three of 8 MiB 1.40 and 1.46, three of 4 MiB 1.61 and 1.89, and three of 2 MiB 2.05 and 2.43. The sizes were left as they were.
+- Listing the apps still costs a page from every validator and a pairing for each app, whatever their activity. Following does not, except that `--follow` without `--since` starts with a quorum read for each app.
