@@ -1,7 +1,8 @@
 //! The simulation's quick set. `certda-testkit simulate` runs any number of seeds.
 
 use certda_testkit::simulation::{
-    FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED, FIRST_REVOCATION_SEED, run_seed, run_seeds,
+    EPOCH_CHANGE_SEEDS, FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED, FIRST_REVOCATION_SEED,
+    run_seed, run_seeds,
 };
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -128,6 +129,27 @@ fn seeds_with_delegations_pass() {
     ] {
         assert!(counts.contains_key(event), "no seed had the event {event}");
     }
+}
+
+#[test]
+fn seeds_with_epoch_changes_pass() {
+    let counts = assert_seeds_pass(EPOCH_CHANGE_SEEDS.take(64));
+    for event in [
+        "Replacement",
+        "Handover",
+        "Rotation",
+        "Move",
+        "retired",
+        "seat_wait",
+        "forgery",
+    ] {
+        assert!(
+            counts.contains_key(&format!("epoch/{event}")),
+            "no seed had the event {event}"
+        );
+    }
+    let seed = EPOCH_CHANGE_SEEDS.start;
+    assert_eq!(run_seed(seed), run_seed(seed));
 }
 
 #[test]

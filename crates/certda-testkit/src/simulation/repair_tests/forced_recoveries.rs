@@ -26,7 +26,7 @@ fn wipe_disks(world: &World, lost: &[ValidatorIndex]) {
 }
 
 /// Runs the command, and then restarts the validator.
-async fn force_recovery(
+pub(super) async fn force_recovery(
     world: &World,
     index: ValidatorIndex,
 ) -> Result<Vec<ValidatorIndex>, ForcedRecoveryError> {

@@ -12,6 +12,7 @@ mod debt_checks;
 mod delegations;
 mod dishonest_intents;
 mod encoding_reports;
+mod epoch_changes;
 mod expired_ranges;
 mod failover_app;
 mod failovers;
@@ -22,6 +23,7 @@ mod intents;
 mod invalid_uploads;
 mod late_completions;
 mod lost_fragments;
+mod old_certificates;
 mod outage_charges;
 mod overload;
 mod proof_retention;
@@ -127,9 +129,23 @@ async fn start_network_with_commit_delay(
     max_commit_delay_ms: u64,
 ) -> Arc<World> {
     let random = Random::new(0);
+    let scenario = Scenario {
+        max_commit_delay_ms,
+        ..create_scenario(&random, validator_count, byzantine, parameters)
+    };
+    start_scenario(scenario, random).await
+}
+
+/// Injects no fault.
+fn create_scenario(
+    random: &Random,
+    validator_count: u16,
+    byzantine: &[(u16, ValidatorBehavior)],
+    parameters: Parameters,
+) -> Scenario {
     let byzantine =
         (byzantine.iter()).map(|(index, behavior)| (ValidatorIndex(*index), vec![*behavior]));
-    let scenario = Scenario {
+    Scenario {
         thresholds: Thresholds::new(validator_count.into()).unwrap(),
         parameters,
         byzantine: byzantine.collect(),
@@ -137,9 +153,12 @@ async fn start_network_with_commit_delay(
         is_over_budget: false,
         fault_duration: Duration::ZERO,
         max_latency_ms: 5,
-        max_commit_delay_ms,
-        ..Scenario::draw(&random)
-    };
+        max_commit_delay_ms: 2,
+        ..Scenario::draw(random)
+    }
+}
+
+async fn start_scenario(scenario: Scenario, random: Random) -> Arc<World> {
     let world = World::from_scenario(scenario, random);
     for index in world.scenario.thresholds.validator_indexes() {
         tokio::spawn(supervise_validator(world.clone(), index));
