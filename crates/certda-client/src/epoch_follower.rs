@@ -5,12 +5,11 @@
 
 use crate::{Client, NetworkCache};
 use certda_core::{Epoch, Network, Refusal, Request, ValidatorIndex};
-use certda_net::{CallError, JobClass, fetch_amendments};
+use certda_net::{CallError, JobClass, OrderedWatch, fetch_amendments};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 /// The number of concurrent fetches doubles at this interval, until one succeeds.
@@ -35,7 +34,7 @@ struct FollowerState {
     cache: Option<NetworkCache>,
     schedule: Mutex<Schedule>,
     /// The fetches that have not ended. It also changes after each change of the epoch.
-    fetch_count: watch::Sender<u32>,
+    fetch_count: OrderedWatch<u32>,
 }
 
 #[derive(Default)]
@@ -145,7 +144,7 @@ impl Client {
 
     /// Waits for the fetches that earlier errors have started, up to a timeout.
     pub(crate) async fn wait_for_fetches(&self) {
-        let mut fetch_count = self.follower.0.fetch_count.subscribe();
+        let fetch_count = &self.follower.0.fetch_count;
         let _ = timeout(SETTLE_TIMEOUT, fetch_count.wait_for(|count| *count == 0)).await;
     }
 
@@ -153,8 +152,11 @@ impl Client {
     pub fn wait_for_epoch_end(&self, epoch: Epoch) -> impl Future<Output = ()> + Send + use<> {
         let (follower, network) = (self.follower.clone(), self.network.clone());
         async move {
-            let mut changes = follower.0.fetch_count.subscribe();
-            let _ = changes.wait_for(|_| network.epoch() != epoch).await;
+            follower
+                .0
+                .fetch_count
+                .wait_for(|_| network.epoch() != epoch)
+                .await;
         }
     }
 

@@ -20,6 +20,7 @@ mod heartbeat;
 mod inline_budget;
 mod intent_cache;
 mod link;
+mod ordered_watch;
 mod poll_schedule;
 mod poller;
 mod pool;
@@ -52,6 +53,7 @@ pub use epoch_check::{
 pub use frame::*;
 pub use header::*;
 pub use link::compute_max_queue_bytes;
+pub use ordered_watch::OrderedWatch;
 pub use pool::*;
 pub use prefetch::prefetch_value;
 pub use process::*;

@@ -19,6 +19,7 @@ const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// How often the validator looks for a new loss.
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const VOTING_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const CONCURRENT_APP_COUNT: usize = 16;
 
 impl Validator {
@@ -66,9 +67,10 @@ impl Validator {
         // Until then, a writer may add later answers to one that this validator gave before the loss.
         let (thresholds, parameters) = (self.network.thresholds(), self.network.parameters());
         sleep(CatchUp::new(thresholds, parameters, true).full_pass_delay()).await;
-        let _ = (self.catch_up.subscribe())
-            .wait_for(|status| status.can_vote)
-            .await;
+        // A second waiter on the watch channel would wake in a random order, which no simulation replays.
+        while !self.can_vote() {
+            sleep(VOTING_CHECK_INTERVAL).await;
+        }
         let mut app_ids = Vec::from_iter(
             self.log
                 .lock_apps()

@@ -9,7 +9,7 @@ use super::process::Process;
 use super::read_checks::{Availability, check_blob, check_head, check_state};
 use super::world::World;
 use certda_client::Reader;
-use certda_core::{AppId, AppState, Request, Response, ValidatorState};
+use certda_core::{AppId, AppState, Epoch, Request, Response, ValidatorState};
 use futures::future::join_all;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,6 +32,10 @@ pub(super) async fn check_healing(world: &Arc<World>, apps: &[HonestApp]) {
         wait_for_success(world, "healing_not_ready", async || check_readiness(world)
             .await),
     );
+    let find_stranded_head = async || has_stranded_head(world).await;
+    if wait_for_success(world, "healing_head_not_confirmed", find_stranded_head).await {
+        return world.count_event("epoch/stranded_head");
+    }
     join_all(apps.iter().map(check_revocation)).await;
     join_all(apps.iter().map(HonestApp::check_progress)).await;
     join_all(apps.iter().map(check_delegation)).await;
@@ -54,6 +58,39 @@ pub(super) async fn check_healing(world: &Arc<World>, apps: &[HonestApp]) {
     };
     process.run_task(join_all(app_ids.map(read_head))).await;
     process.kill();
+}
+
+/// Whether an old head is on at most `f` honest validators, and expiry or rival locks keep it from a
+/// second certificate. Its app may then wait for good, as `docs/fault-model.md` states. Fails while
+/// such a head can still be completed.
+async fn has_stranded_head(world: &World) -> Result<bool, String> {
+    let network = world.epochs.network.get_latest();
+    if !network.is_old_epoch(Epoch::FIRST) {
+        return Ok(false);
+    }
+    let (app_ids, mut is_stranded) = (world.ledger.lock().count_final_states().into_keys(), false);
+    for app_id in app_ids {
+        let states = list_app_states(world, app_id).await;
+        let state_counts = Vec::from_iter(states.iter().map(AppState::next_sequence));
+        let max_count = state_counts.iter().max().copied().unwrap_or(0);
+        let holders = states
+            .iter()
+            .filter(|state| state.next_sequence() == max_count);
+        let heads = Vec::from_iter(holders.filter_map(|state| state.head.as_ref()));
+        if !(1..=network.thresholds().max_faulty()).contains(&heads.len())
+            || !heads.iter().all(|head| network.is_old_epoch(head.epoch))
+        {
+            continue;
+        }
+        let min_count = state_counts.iter().min().copied().unwrap_or(0);
+        if (min_count..max_count).all(|sequence| can_complete(world, app_id, sequence, &states)) {
+            return Err(format!(
+                "the validators have {state_counts:?} states of app {app_id}"
+            ));
+        }
+        is_stranded = true;
+    }
+    Ok(is_stranded)
 }
 
 /// Whether the honest validators alone cannot rule out a header above the head.

@@ -4,7 +4,7 @@ use super::ledger::Certifiable;
 use super::process::Process;
 use super::world::World;
 use certda_client::{ReadError, Reader};
-use certda_core::{AppId, StateHeader};
+use certda_core::{AppId, Epoch, StateHeader};
 use std::sync::Arc;
 use tokio::time::sleep;
 
@@ -120,6 +120,10 @@ async fn check_view(world: &World, reader: &Reader, header: &StateHeader) {
         world.report_violation("honest_app_accused", format!("{view:?}"));
     }
     let locked_ends = view.pending.iter().map(|lock| lock.header().sequence + 1);
+    // A head that is old and unconfirmed shows only in this bound (H6).
+    let has_old_epoch = world.epochs.network.is_old_epoch(Epoch::FIRST);
+    let bound = (view.highest_locked_sequence).filter(|_| has_old_epoch);
+    let locked_ends = locked_ends.chain(bound.map(|sequence| sequence + 1));
     if locked_ends.fold(view.next_sequence(), u64::max) <= header.sequence {
         world.report_violation("stale_view", format!("{view:?} omits {header:?}"));
     }

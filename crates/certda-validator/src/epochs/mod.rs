@@ -23,14 +23,14 @@ use certda_core::{
     AmendmentError, CertifiedAmendment, Credential, Epoch, Network, Principal, Refusal, Request,
     Response, SharedNetwork, ValidatorKeys,
 };
-use certda_net::JobClass;
+use certda_net::{JobClass, OrderedWatch};
 use certda_store::{EpochFile, Store};
 use discovery::EpochHints;
 use parking_lot::RwLock;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use suspension::Suspensions;
-use tokio::sync::{Mutex, OwnedMutexGuard, watch};
+use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::Instant;
 
 pub(crate) struct Epochs {
@@ -40,7 +40,7 @@ pub(crate) struct Epochs {
     first_seat_epoch: Epoch,
     /// What the epoch file must hold. Locked from before a write until its effect is published.
     file: Arc<Mutex<EpochFile>>,
-    status: watch::Sender<EpochStatus>,
+    status: OrderedWatch<EpochStatus>,
     suspensions: Suspensions,
     trusts_old_certificates: AtomicBool,
     pub hints: Arc<EpochHints>,
@@ -60,7 +60,7 @@ impl Epochs {
             keys: RwLock::new(Arc::new(seat.keys)),
             next_keys,
             first_seat_epoch: file.first_seat_epoch,
-            status: watch::Sender::new(EpochStatus {
+            status: OrderedWatch::new(EpochStatus {
                 epoch: file.get_epoch(),
                 entered_at: None,
                 is_retired: file.is_retired,
@@ -106,8 +106,10 @@ impl Validator {
     }
 
     pub async fn wait_for_later_epoch(&self, epoch: Epoch) {
-        let mut statuses = self.epochs.status.subscribe();
-        let _ = statuses.wait_for(|status| status.epoch > epoch).await;
+        self.epochs
+            .status
+            .wait_for(|status| status.epoch > epoch)
+            .await;
     }
 
     /// Whether this validator's bit among the signers of `epoch` is evidence of its own vote. Leaked

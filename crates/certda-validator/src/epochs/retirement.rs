@@ -13,8 +13,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 impl Validator {
     /// Returns once this validator has lost its seat, and `q` seats have the amendment.
     pub async fn wait_for_retirement(&self) {
-        let mut statuses = self.epochs.status.subscribe();
-        let _ = statuses.wait_for(|status| status.is_retired).await;
+        self.epochs
+            .status
+            .wait_for(|status| status.is_retired)
+            .await;
         // The amendment is published under this lock.
         drop(self.epochs.file.lock().await);
         let thresholds = self.network.thresholds();

@@ -105,10 +105,8 @@ impl Validator {
     pub(crate) async fn run_suspension_checks(self: Arc<Self>) {
         let (suspensions, mut retry_delay) = (&self.epochs.suspensions, MIN_RETRY_DELAY);
         loop {
-            let mut statuses = self.catch_up.subscribe();
-            let _ = statuses.wait_for(|status| status.can_vote).await;
             let app_ids = Vec::from_iter(suspensions.state.read().0.iter().copied());
-            for chunk in app_ids.chunks(APPS_PER_REQUEST) {
+            for chunk in app_ids.chunks(APPS_PER_REQUEST).filter(|_| self.can_vote()) {
                 if let Err(refusal) = self.resume_recovered_apps(chunk).await {
                     tracing::warn!(%refusal, "cannot record the end of a suspension");
                     sleep(MAX_RETRY_DELAY).await;

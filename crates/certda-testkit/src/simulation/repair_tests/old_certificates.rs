@@ -94,7 +94,7 @@ async fn a_forged_certificate_of_a_locked_rival_moves_no_head_on_any_path() {
         }
     }
     // The catch-up meets the liar's own forgeries, and anti-entropy its inventory.
-    restart_target(&world);
+    world.cluster.lock().get_node(V2).stop_for(Duration::ZERO);
     sleep(Duration::from_secs(30)).await;
     assert!(world.get_event_count("epoch/forgery") > 0);
     for seat in [V0, V1, V2] {
