@@ -323,10 +323,8 @@ Paths are in `crates/certda-*/src`.
 |---|---|
 | 1. Revocation: V1, V2, V6, V8, the order of V3 | Add `AppState::is_key_ended` as the only test of that, `Refusal::Revoked`, the record `LockOmission` and `GetClaims`. `app revoke` uses a serial number above the highest of q answers |
 | 3b. Governance: V3, V4 | Built. [governance.md](governance.md) has its choices, and where it differs from these rules |
-| 3c. Handover: H1 to H3, H5, H6, H8 | Give `Validator` the handle that `process` creates, in place of its `Arc<Network>`, and select the keys by the latest committee, also in `with_network`. In one function: `apply_amendments`, sync, `add_credential` after a rotation, and `publish_network` **under the lock that orders votes**. The server's check only hides a late answer; it does not stop the request. Load the stored amendments at a start, and call `fetch_amendments` after `WrongEpoch`, `UnknownEpoch` or a wrong key. Make `append_certificates` take only an `AcceptedCertificate`. Count peers with `EpochAnswers` or a new `CatchUp` for each epoch, and pass heads through `select_head`. Compare `epoch` wherever a signer bit means the own vote. `AttestedHeader::is_valid` refuses an old epoch: drop those attestations before sending, sign the own ones again, and decide whether a new seat's replaces its predecessor's. Add `Suspension`, and the seat and first epoch in the store's mark. The simulation's transport has no headers: it must call `check_request_epoch` before and after each request that `is_bound_to_epoch` |
+| 3c. Handover: H1 to H3, H5, H6, H8 | Built. [changing-epochs.md](changing-epochs.md) has its choices, and where it differs from these rules |
 | 3d. Clients: H4 to H6, H8, H9 | Built. [following-epochs.md](following-epochs.md) has its choices, and where it differs from these rules |
 | 3e. Other verifiers | Built in [the TypeScript client](typescript-client.md#old-certificates) and [the contracts](evm-verifier.md#amendments). `checks/promises` reads only epoch 0 |
 | 4. Retention: V7 | Remove `AgreementError::RetentionChange`. `Network::parameters` has the latest retention: use the horizon in validators, and `get_committee(epoch)` for a certificate's promise, as `verify` does. Store the time at which each amendment was synced |
 | 5. Writer keys: V5, V6 | Built: see [writer-keys.md](writer-keys.md) |
-
-Steps 1 and 3c both change `catch_up` and `completion/`, and steps 3d and 5 both change `takeover`.

@@ -265,6 +265,8 @@ async fn a_new_seat_restores_what_its_predecessor_signs_while_the_amendment_is_h
     assert!(app.propose_chain(&chain, &[V0, V1, V2]).await[0].is_some());
     assert!(app.propose_blob(&blob, &[V0, V1, V2]).await.is_some());
     deliver_to_seats(&world, [V1, V2, V3]).await;
+    // The new seat reaches every peer, and none of them can complete the blob yet.
+    world.block_links(&[1, 2, 3], &[1, 2, 3], Duration::from_secs(20));
     let is_voting = || get_state(&world, V0) != Some(ValidatorState::CatchingUp);
     assert!(world.wait_until(Duration::from_secs(10), is_voting).await);
     let app = ScriptedApp::new(&world, world.add_host(), (app.key, app.grant));
