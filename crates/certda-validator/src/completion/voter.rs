@@ -12,9 +12,9 @@ use crate::tuning::{
 use crate::validator::Validator;
 use crate::voting::VerifiedBody;
 use certda_core::{
-    AppId, Authorization, BlobId, BlobProposal, Certificate, Completion, Proposal, ProposalBody,
-    Receipt, Receipts, Record, Refusal, Response, StateHeader, StateProposal, Subject, Timestamp,
-    ValidatorIndex, Verified, check_vote_window, to_milliseconds,
+    AppId, AppState, Authorization, BlobId, BlobProposal, Certificate, Completion, Proposal,
+    ProposalBody, Receipt, Receipts, Record, Refusal, Response, StateHeader, StateProposal,
+    Subject, Timestamp, ValidatorIndex, Verified, check_vote_window, to_milliseconds,
 };
 use certda_net::JobClass;
 use certda_store::BlobStatus;
@@ -189,7 +189,7 @@ impl Validator {
             return Err(Refusal::Overloaded);
         }
         let mut is_new_vote = false;
-        let position = self.record_decision(&account, None, |state, records| {
+        let decide = |state: &AppState, records: &mut Vec<Record>| {
             if state.is_signer_ended(signature.as_ref()) && !is_ended {
                 // The key has ended during the checks. The completer's retry is polled for.
                 return Err(Refusal::Overloaded);
@@ -265,7 +265,11 @@ impl Validator {
             // Nobody pays for a refused completion, so it stores no fragment.
             records.insert(0, promise.record);
             Ok(())
-        })?;
+        };
+        let position = match (is_blob || is_ancestor) && self.is_suspended(account.app_id) {
+            true => self.record_lockless_vote(&account, decide),
+            false => self.record_decision(&account, None, decide),
+        }?;
         // The app's quota does not limit repeated completions.
         if is_new_vote {
             account.has_new_predecessor.notify_waiters();

@@ -1,12 +1,15 @@
 //! The apps for which a recovery has had too few answers that count (H6).
 //!
 //! A peer whose head is old and unconfirmed may be the only one that knows of a lost vote, and has no
-//! lock on it any more. So the validator neither votes nor counts for that app, and keeps asking.
+//! lock on it any more. So the validator neither votes on nor counts for that app's headers, and keeps asking.
 
+use crate::admission::AppAccount;
 use crate::peers::PeerError;
 use crate::validator::Validator;
-use certda_core::{AppId, BootId, List, LockKind, Refusal, Request, ValidatorIndex};
-use certda_store::EpochFile;
+use certda_core::{
+    AppId, AppState, BootId, List, LockKind, Record, Refusal, Request, ValidatorIndex,
+};
+use certda_store::{EpochFile, LogPosition};
 use futures::future::join_all;
 use parking_lot::RwLock;
 use std::collections::BTreeSet;
@@ -51,6 +54,21 @@ impl Validator {
         (!self.is_suspended(app_id))
             .then_some(())
             .ok_or(Refusal::CatchingUp)
+    }
+
+    /// Records the vote of a suspended validator in the completion of a blob, or of a final header.
+    /// It depends on no lock, and every validator that restarts waits for such completions (S11).
+    pub(crate) fn record_lockless_vote(
+        &self,
+        account: &AppAccount,
+        decide: impl FnOnce(&AppState, &mut Vec<Record>) -> Result<(), Refusal>,
+    ) -> Result<LogPosition, Refusal> {
+        let mut state = self.log.lock_app(account.app_id);
+        self.check_can_vote()?;
+        let grant = state.grant.is_none().then(|| account.grant.clone());
+        let mut records = Vec::from_iter(grant.map(Record::Grant));
+        decide(&state, &mut records)?;
+        self.log.append(&mut state, &records)
     }
 
     pub fn count_suspended_apps(&self) -> usize {
