@@ -78,6 +78,7 @@ at its own time. [docs/](../docs) describes the present.
 | [several-disks.md](several-disks.md) | Segments in several directories |
 | [many-apps.md](many-apps.md) | The memory and the gateway's work for 30,000 apps |
 | [relocation.md](relocation.md) | Disk space after a refill |
+| [rebuild.md](rebuild.md) | Rebuilding a lost disk: the roofline, and a share instead of pauses |
 | [repair.md](repair.md) | Repair: what is compared, and who decodes |
 | [background-work.md](background-work.md) | Background work beside nominal load |
 | [store-maintenance.md](store-maintenance.md) | The store's maintenance for each block, memory for each app, and bytes stored |

@@ -82,3 +82,8 @@ even if it has the same one. The summaries cost 23 KB from each peer with 200 ap
 
 At a load average of 100 to 370 the lower goodput may be noise. But each poll for coverage hashed the validator's own state again, for each peer and app, under the lock of all apps.
 A second attempt should compare the hashes only once, when a summary arrives, and be measured on an idle machine.
+
+**The second attempt, which was kept,** never hashes the validator's own state. A summary of an app with a lock or a confirmed intent has a hash of the peer's state. The pass records the
+hashes of the states that it has downloaded and merged, and skips an equal one at every later peer, which is the same as if that peer had answered earlier. That also works when the own state
+differs from all peers' states, as it does after a merge. Each distinct state is thus downloaded once instead of from up to `n - 1` peers, for up to 16 states of an app. A peer hashes at most about 2,048
+locks and intents for a page. `the_background_pass_downloads_an_abandoned_write_once_and_each_other_state_again` counts the downloads. The overload above was not run again, and the summaries still cost what they did, plus 32 bytes for each such app.

@@ -403,6 +403,8 @@ has [resolved](../docs/repair.md#completion) every vote from before the round, s
 
 ### Restoring a fragment
 
+[rebuild.md](rebuild.md) has since changed the choice of repairers, the batches and the yielding that the rest of this page describes.
+
 Rebuilding one fragment takes `k`, so a validator that did it alone would download `k` times what it
 lost. Instead:
 

@@ -4,9 +4,10 @@
 
 **Symptom.** Writes became slower and some failed, while nobody was recovering.
 
-**Cause.** Repairers read and decode what the peer asks for, up to four times its share of the history an hour. Repair yields to slow votes only by a bounded pause.
+**Cause.** Repairers read and decode what the peer asks for, up to four times its share of the history an hour. All repair together is limited to [a share](../rebuild.md) and runs on the background threads, but that share is not free on saturated cores.
+The symptom was not measured again with it.
 
-**Why it is open.** No request tells the pretence from a loss: the peer can really wipe its disk. A lower allowance or an unbounded pause would delay the repair of
+**Why it is open.** No request tells the pretence from a loss: the peer can really wipe its disk. A lower allowance or a smaller share would delay the repair of
 certified data instead. Refusing repeated requests was not built; it would save at most three of the four shares.
 
 **Test.** `known_issue_a_peer_that_pretends_to_recover_causes_repeated_decoding` shows the work, not the latency.

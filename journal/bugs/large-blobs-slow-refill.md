@@ -1,4 +1,4 @@
-# A refill of large blobs is slower than the nominal load (open)
+# A refill of large blobs was slower than the nominal load
 
 **Found by** calculation from [the fix for small blobs](small-blobs-slow-refill.md).
 
@@ -10,6 +10,6 @@ With 4 validators and syncs of up to 100 ms, a refill of 16 KiB blobs runs at 22
 - Blobs of 128 KiB or more, such as the nominal 512 KiB, still get batches of 8.
 - On a slow link a batch takes up to eight times as long, against the same stall duration and timeout. That follows from the code, and was not measured.
 
-A length for each repairer, which grows only while its batches are fast, might avoid the second. It was not tried.
+**Fix.** The pauses are gone, batches grow with the window and so stay short on a slow link, and a batch's deliveries share a sync ([rebuild.md](../rebuild.md)).
 
-**Test.** `known_issue_a_refill_of_large_blobs_beside_slow_votes_is_slower_than_the_nominal_load`.
+**Test.** `a_refill_of_large_blobs_beside_slow_votes_is_three_times_as_fast_as_the_nominal_load` replaces the expected failure, with the same scenario and three times its limit.
