@@ -9,10 +9,10 @@ use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_client::ReadError;
 use certda_core::{
-    BlobHeader, BlobId, Certificate, Fragment, FragmentAnswer, InvalidEncodingProof, List, Refusal,
-    Request, Response, Subject, ValidatorIndex, Verified, VoteAggregator,
+    BlobHeader, BlobId, Certificate, Epoch, Fragment, FragmentAnswer, InvalidEncodingProof, List,
+    Refusal, Request, Response, Subject, ValidatorIndex, Verified, VoteAggregator,
 };
-use certda_net::CallError;
+use certda_net::{CallError, JobClass};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -84,6 +84,22 @@ impl ProofQueue {
 }
 
 impl Validator {
+    /// The stored certificate that the blob is an invalid encoding, if that is old. A fetch of fragments
+    /// reports no such certificate (H8), and a later state on the blob needs its renewal.
+    pub(super) async fn find_old_proof(&self, blob_id: BlobId) -> Option<Verified<Certificate>> {
+        if !self.network.is_old_epoch(Epoch::FIRST) {
+            return None;
+        }
+        let key = self
+            .read_blob_status(blob_id)
+            .await
+            .ok()?
+            .invalid_encoding?;
+        let read = self.run_on_store(JobClass::Read, move |store| store.read_certificate(&key));
+        let old = (read.await.ok()?).filter(|stored| self.network.is_old_epoch(stored.epoch));
+        old.map(Verified::new_unchecked)
+    }
+
     /// Returns the proof that renews `certificate`, if the app has posted the blob again.
     pub(super) async fn forward_invalid_encoding(
         &self,

@@ -251,7 +251,7 @@ impl Validator {
         self.metrics.decoded_batches.inc();
         let first_remaining = blob_ids.get(outcomes.len()).copied();
         let (mut blobs, mut proof_certificates, mut max_size) = (Vec::new(), Vec::new(), 0);
-        for outcome in outcomes {
+        for (blob_id, outcome) in blob_ids.iter().zip(outcomes) {
             let (mut share_bytes, mut cost) = (MIN_BLOB_COST_BYTES, MIN_BLOB_COST_BYTES);
             match outcome {
                 FetchOutcome::Fragments(fragments) => {
@@ -266,7 +266,10 @@ impl Validator {
                     blobs.push(fragments);
                 }
                 FetchOutcome::InvalidEncoding(certificate) => proof_certificates.push(certificate),
-                FetchOutcome::NotFound | FetchOutcome::Unavailable { .. } => {}
+                FetchOutcome::Unavailable { .. } => {
+                    proof_certificates.extend(self.find_old_proof(*blob_id).await);
+                }
+                FetchOutcome::NotFound => {}
             }
             repairer.charge_allowance(requester, share_bytes);
             repairer.share.lock().charge_bytes(cost);

@@ -264,6 +264,28 @@ async fn a_blob_with_one_old_certificate_is_certified_again_after_a_power_loss()
     finish_test(&world);
 }
 
+/// The state is completed over the proof, and fewer than `k` fragments of its blob remain.
+#[tokio::test(start_paused = true)]
+async fn an_old_proof_is_renewed_for_a_later_state_on_its_invalid_blob() {
+    let world = start_epoch_network(|_| {}).await;
+    let app = create_app(&world);
+    let draft = app.create_draft(None, false);
+    app.propose_blob(&draft, &[V2, V3]).await;
+    sleep(Duration::from_secs(30)).await;
+    let answer = read_fragment_answer(&world, draft.header.blob_id).await;
+    assert!(
+        matches!(answer, FragmentAnswer::InvalidEncoding(_)),
+        "{answer:?}"
+    );
+    make_epoch_old(&world).await;
+    replace_disk(&world, V3).await;
+    app.propose_chain(&[draft], &[V2]).await;
+    wait_for_heads(&app, 1).await;
+    sleep(Duration::from_secs(5)).await;
+    wait_for_heads(&app, 1).await;
+    finish_test(&world);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_validator_that_was_cut_off_accepts_the_heads_that_its_peers_confirm() {
     let world = start_epoch_network(|_| {}).await;
