@@ -29,7 +29,7 @@ pub(crate) enum WindowStrategy {
 
 /// Switches `socket` to BBR if that is permitted, and chooses by the handshake's round-trip time.
 pub(crate) fn select_window_strategy(socket: &impl AsFd) -> WindowStrategy {
-    let rtt = Duration::from_micros(get_tcp_info(socket).tcpi_min_rtt.into());
+    let rtt = get_min_rtt(socket);
     let uses_bbr = set_tcp_congestion(socket, "bbr").is_ok();
     if rtt < MIN_DISTANT_RTT {
         WindowStrategy::None
@@ -54,6 +54,10 @@ pub(crate) fn raise_pacing_rate(socket: &impl AsFd) {
     {
         let _ = set_tcp_congestion(socket, "reno").and_then(|()| set_tcp_congestion(socket, "bbr"));
     }
+}
+
+pub(crate) fn get_min_rtt(socket: &impl AsFd) -> Duration {
+    Duration::from_micros(get_tcp_info(socket).tcpi_min_rtt.into())
 }
 
 /// Fields that the kernel does not report are zero.

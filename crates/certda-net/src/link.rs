@@ -10,6 +10,7 @@ use crate::client_connection::{
     ClientConnection, IndexedCredential, PendingCall, PendingCalls, decode_payload,
     get_principal_key,
 };
+use crate::congestion::get_min_rtt;
 use crate::intent_cache::IntentCache;
 use crate::poller::Poller;
 use crate::replies::ReplySender;
@@ -259,6 +260,13 @@ impl Link {
             state.wake_task();
         }
         is_response_due
+    }
+
+    pub fn get_min_round_trip_time(&self) -> Option<Duration> {
+        match &mut self.state.lock().phase {
+            Phase::Connected(connection) => Some(get_min_rtt(connection.channel.socket_mut())),
+            _ => None,
+        }
     }
 
     pub fn close(&self) {

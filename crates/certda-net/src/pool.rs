@@ -10,6 +10,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 use tokio::sync::Semaphore;
 
 /// Connects over TCP and TLS, on the current tokio runtime. Dropping the last handle closes the
@@ -144,6 +145,10 @@ impl Transport for ConnectionPool {
         for link in validators.filter_map(|validator| self.get_link(validator).ok()) {
             link.send_one_way(request, deadline);
         }
+    }
+
+    fn get_min_round_trip_time(&self, validator: ValidatorIndex) -> Option<Duration> {
+        self.get_link(validator).ok()?.get_min_round_trip_time()
     }
 
     fn received_bytes(&self) -> u64 {

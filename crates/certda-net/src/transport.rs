@@ -64,6 +64,12 @@ pub trait Transport: Send + Sync + 'static {
         validators.for_each(|validator| self.notify(validator, request.request()));
     }
 
+    /// The shortest round trip to `validator`'s host, which includes no queue in its process. `None`
+    /// without a connection, or if the transport cannot measure it.
+    fn get_min_round_trip_time(&self, _validator: ValidatorIndex) -> Option<std::time::Duration> {
+        None
+    }
+
     /// The payload bytes of all responses received so far.
     fn received_bytes(&self) -> u64;
 }

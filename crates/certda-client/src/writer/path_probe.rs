@@ -105,6 +105,16 @@ impl ProbeSchedule {
     }
 }
 
+/// `None` unless the transport knows the round-trip times of a quorum.
+fn find_quorum_round_trip_time(context: &Context) -> Option<Duration> {
+    let (thresholds, transport) = (context.thresholds(), &context.client.transport);
+    let mut times: Vec<_> = (thresholds.validator_indexes())
+        .filter_map(|validator| transport.get_min_round_trip_time(validator))
+        .collect();
+    times.sort_unstable();
+    times.get(thresholds.quorum() - 1).copied()
+}
+
 /// Returns once an upload may start, or refuses it.
 pub(super) async fn wait_for_short_queue(
     context: &Arc<Context>,
@@ -128,6 +138,8 @@ pub(super) async fn wait_for_short_queue(
         let latency = probe_at.elapsed();
         let min_latency =
             (context.observations.lock().fast_quorum_wait).record_quorum_latency(latency);
+        // An app that starts into an overload has never seen a request without a queue.
+        let min_latency = find_quorum_round_trip_time(context).unwrap_or(min_latency);
         let max_latency =
             (min_latency / 8 * 9 + current.max_queueing).min(timeout / BLOCK_ROUND_TRIP_COUNT);
         let is_slow = latency > max_latency;

@@ -35,6 +35,18 @@ async fn fragments_of_four_largest_blobs_are_sent_concurrently() {
 }
 
 #[tokio::test]
+async fn a_connection_has_a_round_trip_time_of_at_most_that_of_its_call() {
+    let fixture = Fixture::start();
+    let pool = fixture.create_pool();
+    assert_eq!(pool.get_min_round_trip_time(VALIDATOR), None);
+    let started_at = tokio::time::Instant::now();
+    let (request, _) = create_echo_request(1);
+    pool.call(VALIDATOR, &request).await.unwrap();
+    let time = pool.get_min_round_trip_time(VALIDATOR).unwrap();
+    assert!(!time.is_zero() && time <= started_at.elapsed(), "{time:?}");
+}
+
+#[tokio::test]
 async fn calls_and_notifications_arrive_in_order() {
     let fixture = Fixture::start();
     let pool = fixture.create_pool();
