@@ -74,3 +74,19 @@ So the probes held the queue at a length at which every write timed out. An app 
 - A ping that waits for the next commit was not built. A slow disk would then look like a queue, and stop writes that could finish.
 
 On the third machines, 3,000 apps with shared connections were all certified, with a p50 of 74 ms and a p99 of 292 ms. Separate ones reached 1,820 without a failure, at 82 and 323 ms. Then certda had 0.54 of a validator's two cores, and the tunnel and the hypervisor had 1.0.
+
+### The base latency
+
+Slower machines, without IFMA, still collapsed with that code: about 450 blocks a second after 10 s, and 1,343 in all with two calls. In every run the probes had settled far above their limit, at about the latency of an app's first request.
+That request includes the handshakes of a connection storm, and was the least that the app had ever seen, so it passed for the distance. The base is now TCP's minimum round-trip time to a quorum, which no queue in a process affects.
+
+| One run each, on further machines; 3,000 offered | Certified a second, in the last 15 s | Below half of that until second | Timed out, of 120,000 |
+|---|---|---|---|
+| `post_block` | 1,290 | 5 | 0 |
+| Two calls | 970 | 19 | 10,629 |
+| `post_block`, IFMA disabled | 1,120 | 12 | 2,672 |
+| Two calls, IFMA disabled | 740 | 18 | 11,560 |
+
+These machines' capacity was not measured, and the change was not run against its predecessor on them. **The goodput no longer stays low, but it is about 80% of the peak where that is known, and the start is still poor.**
+The probes, about 1.6 for each block, take the rest, mostly in the tunnel. At the start every app has sent two uploads before any signal, and the takeovers after their timeouts wait for no probe.
+A proxy that ends TCP near the client makes the base too low. Slow probes then relax the limit, by up to a twelfth of the timeout.
