@@ -6,7 +6,7 @@
 use crate::{
     AgreementStatus, Amendment, AmendmentError, Approval, BlsSecretKey, Draft, DraftId, Epoch,
     EpochAnswers, Network, PreparedAmendment, Refusal, Timestamp, ValidatorIndex, Verified, Vote,
-    VoteMessage, check_vote_window, to_milliseconds,
+    VoteMessage, check_vote_window,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
@@ -60,9 +60,6 @@ pub enum AgreementError {
         seats: Vec<ValidatorIndex>,
         max_count: usize,
     },
-    /// Validators keep everything for the latest retention, which would break earlier promises (V7).
-    #[error("this build approves no change of the retention")]
-    RetentionChange,
     #[error(transparent)]
     InvalidAmendment(#[from] AmendmentError),
 }
@@ -115,9 +112,6 @@ impl AgreementState {
             return Ok(next);
         }
         network.check_amendment(&draft.amendment)?;
-        if draft.amendment.retention_ms != network.parameters().retention.map(to_milliseconds) {
-            return Err(AgreementError::RetentionChange);
-        }
         let (attempt, current_attempt) = (draft.attempt, next.current_attempt);
         if attempt <= current_attempt {
             return Err(AgreementError::ClosedAttempt {

@@ -2,7 +2,7 @@
 
 use crate::{
     AppGrant, AppId, AttestedHeaders, Certificate, Debt, Delegation, EquivocationProof,
-    GrantStanding, Intent, Intents, KeyRank, LOCK_WINDOW, Lock, LockKind, Locks, Mark, Parameters,
+    GrantStanding, Intent, Intents, KeyRank, LOCK_WINDOW, Lock, LockKind, Locks, Mark, Network,
     Quota, Record, Refusal, RoundPromise, StateHeader, StateProposal, StateRenewal, Timestamp,
     UnresolvedVotes, ValidatorIndex, Verified, WriterSignature,
 };
@@ -272,9 +272,9 @@ impl AppState {
         &self,
         proposal: &StateProposal,
         certificate: &Certificate,
-        parameters: &Parameters,
+        network: &Network,
     ) -> Option<Record> {
-        let is_renewal = parameters.retention.is_some()
+        let is_renewal = network.has_expiry()
             && certificate.subject.state_header() == Some(proposal.header())
             && certificate.timestamp < proposal.timestamp();
         (is_renewal && self.unresolved.is_new_renewal(proposal)).then(|| {

@@ -28,7 +28,8 @@ pub struct Parameters {
     pub vote_window: Duration,
     /// How far two correct clocks may differ, and so how far ahead a timestamp may be.
     pub clock_allowance: Duration,
-    /// How long after a vote's timestamp its fragment is kept. `None` is unlimited.
+    /// How long after a vote's timestamp its fragment is kept. `None` is unlimited. An amendment can
+    /// change it, so [`Network::is_expired`] judges a certificate.
     pub retention: Option<Duration>,
 }
 

@@ -7,7 +7,9 @@ use crate::envelope::{seal_value, unseal_value};
 use crate::error::allow_missing;
 use crate::{Store, StoreError};
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{AppId, CertifiedAmendment, Epoch, MAX_NETWORK_FILE_BYTES, NetworkId};
+use certda_core::{
+    AppId, CertifiedAmendment, Epoch, EpochEndTimes, MAX_NETWORK_FILE_BYTES, NetworkId,
+};
 use std::collections::BTreeSet;
 
 const EPOCH_FILE: &str = "epochs";
@@ -25,6 +27,8 @@ pub struct EpochFile {
     pub is_retired: bool,
     /// The apps whose locks the last recovery could not restore.
     pub suspended_app_ids: BTreeSet<AppId>,
+    /// Only of the epochs whose successors have a shorter retention, and empty after a loss.
+    pub end_times: EpochEndTimes,
 }
 
 impl EpochFile {

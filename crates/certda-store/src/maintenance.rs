@@ -264,7 +264,7 @@ impl Store {
     }
 
     fn expire_entries(&self, now: Timestamp, interval: Duration) -> io::Result<()> {
-        let Some(retention) = &self.retention else {
+        let Some(schedule) = &self.get_retention_schedule() else {
             return Ok(());
         };
         // The target is computed and first applied under one lock, since the first certificate voids
@@ -274,7 +274,7 @@ impl Store {
             let has_arrived = self.update_index(|index| {
                 let target = match target {
                     Some(target) => target,
-                    None => *target.insert(index.advance_clock(retention, now, interval)?),
+                    None => *target.insert(index.advance_clock(schedule, now, interval)?),
                 };
                 index.advance_horizon(target)
             })?;
@@ -287,7 +287,7 @@ impl Store {
 
     /// Sweeps in pages, so that readers get the lock in between.
     fn sweep_entries(&self, new_record_count: u64) -> io::Result<()> {
-        let mut expiry_budget = self.retention.map_or(0, |_| {
+        let mut expiry_budget = self.get_retention().map_or(0, |_| {
             to_usize(MIN_SWEPT_ENTRY_COUNT.max(new_record_count / RECORDS_PER_SWEPT_ENTRY))
         });
         for _ in 0..SWEPT_ENTRY_COUNT_AFTER_DAMAGE / PAGE_LENGTH {
@@ -332,7 +332,7 @@ impl Store {
         let Some(open) = &state.segment else {
             return true;
         };
-        let is_old = self.retention.is_some_and(|retention| {
+        let is_old = self.get_retention().is_some_and(|retention| {
             let period = retention.max_segment_age;
             self.phase
                 .has_period_ended(period, open.empty_at, state.elapsed)
@@ -347,9 +347,11 @@ impl Store {
 
     fn is_checkpoint_due(&self, state: &Maintenance) -> io::Result<bool> {
         let (committed, checkpointed) = (self.log.get_committed(), self.log.get_checkpointed());
-        let interval = self.retention.map_or(CHECKPOINT_INTERVAL, |retention| {
-            retention.max_segment_age.min(CHECKPOINT_INTERVAL)
-        });
+        let interval = self
+            .get_retention()
+            .map_or(CHECKPOINT_INTERVAL, |retention| {
+                retention.max_segment_age.min(CHECKPOINT_INTERVAL)
+            });
         let is_interval_over =
             self.phase
                 .has_period_ended(interval, state.checkpointed_at, state.elapsed);

@@ -17,9 +17,8 @@ use crate::log::writer::MAX_BACKLOG_RECORD_COUNT;
 use crate::log::{CommittedRecord, FrameCounts, Location, RecordSummary, SegmentId};
 use crate::mark::{Mark, Owner};
 use crate::migration::{convert_record, convert_uncertified_list};
-use crate::retention::Retention;
 use crate::unlisted_segments::index_unlisted_segment;
-use certda_core::{BlobHeader, Codec, Network, Record, Timestamp};
+use certda_core::{BlobHeader, Codec, Network, Record, RetentionSchedule, Timestamp};
 use std::{collections::BTreeSet, io, mem};
 
 /// Each checkpoint of a rebuild also checks its memory against the limit for a full disk.
@@ -31,10 +30,10 @@ pub(crate) fn recover_index(
     disk: &dyn Disk,
     files: &SegmentFiles,
     network: &Network,
+    schedule: Option<&RetentionSchedule>,
     owner: Owner,
     mark: &mut Mark,
 ) -> io::Result<Index> {
-    let retention = Retention::from_parameters(network.parameters());
     let replay_log = |index: Index, mark: &mut Mark| {
         let replay = Replay {
             disk,
@@ -58,7 +57,7 @@ pub(crate) fn recover_index(
     } else {
         let index = disk
             .open_index()
-            .and_then(|base| Index::load(base, retention));
+            .and_then(|base| Index::load(base, schedule));
         index.and_then(|mut index| {
             check_index_origin(&index, disk, owner, mark)?;
             convert_uncertified_list(&mut index, files, &network.codec())?;
@@ -78,7 +77,7 @@ pub(crate) fn recover_index(
             mark.add_lock_loss(&error.to_string());
             disk.remove_index()?;
             (mark.is_index_corrupt, mark.is_saved) = (false, false);
-            replay_log(Index::new(disk.open_index()?, retention), mark)
+            replay_log(Index::new(disk.open_index()?, schedule), mark)
         }
         result => result,
     }

@@ -1,7 +1,7 @@
 //! When data may be deleted (S13), without trusting the wall clock alone.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{Parameters, Timestamp, to_milliseconds};
+use certda_core::{RetentionSchedule, Timestamp, to_milliseconds};
 use std::time::Duration;
 
 const MAX_PROMISE_SLACK: Duration = Duration::from_secs(600);
@@ -22,24 +22,21 @@ pub(crate) struct Retention {
 }
 
 impl Retention {
-    /// `None` for unlimited retention.
-    pub fn from_parameters(parameters: &Parameters) -> Option<Self> {
-        parameters.retention.map(|period| Self {
-            period,
-            clock_allowance: parameters.clock_allowance,
-            promise_slack: (period / 8).min(MAX_PROMISE_SLACK),
-            max_segment_age: (period / 6).clamp(MIN_SEGMENT_AGE, MAX_SEGMENT_AGE),
-        })
+    /// What applies at `time`. The slack follows the current epoch, so that it stays the same when a
+    /// longer period ends and the horizon jumps.
+    pub fn new(schedule: &RetentionSchedule, time: Timestamp) -> Self {
+        let current_period = schedule.current_period;
+        Self {
+            period: schedule.compute_period(time),
+            clock_allowance: schedule.clock_allowance,
+            promise_slack: (current_period / 8).min(MAX_PROMISE_SLACK),
+            max_segment_age: (current_period / 6).clamp(MIN_SEGMENT_AGE, MAX_SEGMENT_AGE),
+        }
     }
 
     /// Whether what was promised at `timestamp` may be deleted.
     pub fn is_deletable(&self, timestamp: Timestamp, horizon: Timestamp) -> bool {
         timestamp + self.promise_slack < horizon
-    }
-
-    /// Whether `horizon` lies above a promise that has not ended at `now`.
-    pub fn is_premature(&self, horizon: Timestamp, now: Timestamp) -> bool {
-        horizon > now - self.period
     }
 
     /// Deletable timestamps share the latest deletable slot, which bounds the number of slots.
@@ -95,6 +92,15 @@ impl ExpiryClock {
         !matches!(self.evidence, TimeEvidence::Certificate(_))
     }
 
+    pub fn get_proven_time(&self) -> Timestamp {
+        self.proven_time
+    }
+
+    /// The timestamp below which promises have ended.
+    pub fn compute_horizon(&self, schedule: &RetentionSchedule) -> Timestamp {
+        schedule.compute_cutoff(self.proven_time) - schedule.clock_allowance
+    }
+
     pub fn observe_certificate(&mut self, timestamp: Timestamp) {
         match &mut self.evidence {
             TimeEvidence::Certificate(latest) => *latest = timestamp.max(*latest),
@@ -129,13 +135,8 @@ impl ExpiryClock {
         }
     }
 
-    /// Advances by `interval` of monotonic time. Returns the timestamp below which promises ended.
-    pub fn advance_time(
-        &mut self,
-        retention: &Retention,
-        now: Timestamp,
-        interval: Duration,
-    ) -> Timestamp {
+    /// Advances by `interval` of monotonic time.
+    pub fn advance_time(&mut self, retention: &Retention, now: Timestamp, interval: Duration) {
         let evidence = match &mut self.evidence {
             TimeEvidence::None => None,
             TimeEvidence::Certificate(timestamp) => Some(*timestamp),
@@ -151,7 +152,6 @@ impl ExpiryClock {
         };
         let evident_time = evidence.unwrap_or_default() - retention.clock_allowance;
         self.proven_time = now.min(evident_time.max(self.proven_time + interval));
-        self.proven_time - retention.period - retention.clock_allowance
     }
 }
 

@@ -2,6 +2,7 @@
 
 use crate::commit_marker::{CommitMarker, create_initial_marker};
 use crate::directories::{SegmentFiles, remove_temporary_files};
+use crate::epoch_file::EpochFile;
 use crate::error::{is_corrupt_index, make_transient};
 use crate::log::writer::Log;
 use crate::maintenance::Maintenance;
@@ -15,7 +16,9 @@ use crate::{
     Disk, EarlyExpiredCertificate, EncodedRecord, FragmentInfo, LogPosition, OpenedStore,
     StoreError, StoreStatistics, index::Index,
 };
-use certda_core::{BlobId, Codec, Network, Record, Timestamp, ValidatorIndex};
+use certda_core::{
+    BlobId, Certificate, Codec, Network, Record, RetentionSchedule, Timestamp, ValidatorIndex,
+};
 use parking_lot::{Mutex, RwLock};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::{io, sync::Arc};
@@ -27,7 +30,8 @@ pub struct Store {
     pub(crate) owner: Owner,
     /// Offsets the periodic disk work from that of the other validators.
     pub(crate) phase: Phase,
-    pub(crate) retention: Option<Retention>,
+    /// Replaced only under the lock of `maintenance`. `None` if nothing ever expires.
+    pub(crate) schedule: Mutex<Option<Arc<RetentionSchedule>>>,
     pub(crate) log: Log,
     index: RwLock<Index>,
     /// Records are out of `Log::unfolded`, and not all in the index.
@@ -38,7 +42,7 @@ pub struct Store {
     pub(crate) scratch_files: Mutex<ScratchFiles>,
     pub(crate) early_expired: Mutex<Vec<EarlyExpiredCertificate>>,
     /// Copies from the index, for the methods that never block on the disk.
-    pub(crate) published: Mutex<(StoreStatistics, Timestamp)>,
+    pub(crate) published: Mutex<(StoreStatistics, Timestamp, Option<Retention>)>,
     proven_horizon_ms: AtomicU64,
     /// These two are last, so that the directory stays locked until the index is closed.
     pub(crate) files: SegmentFiles,
@@ -99,7 +103,9 @@ impl Store {
         remove_scratch_files(&*disk)?;
         remove_temporary_files(&*disk)?;
         let files = SegmentFiles::open(disk.clone(), owner);
-        let index = recover_index(&*disk, &files, network, owner, &mut mark)?;
+        let epoch_file = EpochFile::read(&*disk, owner.network_id)?.unwrap_or_default();
+        let schedule = RetentionSchedule::new(network, &epoch_file.end_times);
+        let index = recover_index(&*disk, &files, network, schedule.as_ref(), owner, &mut mark)?;
         let apps = index.apps.copy_states();
         let lock_loss = mark.lock_loss.clone();
         let record_count = index.progress.cursor.counts.record_count;
@@ -108,16 +114,16 @@ impl Store {
             codec: network.codec(),
             owner,
             phase: Phase::new(network.thresholds(), owner.validator),
-            retention: Retention::from_parameters(network.parameters()),
+            schedule: Mutex::new(schedule.map(Arc::new)),
             log: Log::new(index.progress.cursor.counts),
             maintenance: Mutex::new(Maintenance::new(&index)),
             relocation: Mutex::default(),
             scratch_files: Mutex::default(),
             early_expired: Mutex::default(),
+            published: Mutex::new((StoreStatistics::default(), Timestamp(0), index.retention)),
             index: RwLock::new(index),
             has_unfinished_fold: AtomicBool::new(false),
             mark: Mutex::new(mark),
-            published: Mutex::default(),
             proven_horizon_ms: AtomicU64::new(0),
             files,
             disk,
@@ -220,13 +226,36 @@ impl Store {
 
     /// Whether a `Record::Promise` at `timestamp` keeps the fragment long enough; otherwise the caller appends a new copy.
     pub fn can_extend_promise(&self, fragment: &FragmentInfo, timestamp: Timestamp) -> bool {
-        self.retention.is_none_or(|retention| {
-            retention.can_extend(
-                fragment.stored_timestamp,
-                timestamp,
-                self.published.lock().1,
-            )
-        })
+        let (_, horizon, retention) = *self.published.lock();
+        retention.is_none_or(|own| own.can_extend(fragment.stored_timestamp, timestamp, horizon))
+    }
+
+    /// `None` if no epoch has a finite retention. Never blocks on the disk.
+    pub fn get_retention_schedule(&self) -> Option<Arc<RetentionSchedule>> {
+        self.schedule.lock().clone()
+    }
+
+    /// On return, the store keeps what `schedule` requires. A lower horizon is a loss, like that of a
+    /// clock that was set back: the inventory lacks what had expired before.
+    pub fn set_retention_schedule(&self, schedule: RetentionSchedule) -> Result<(), StoreError> {
+        if self.get_retention_schedule().as_deref() == Some(&schedule) {
+            return Ok(());
+        }
+        let _maintenance = self.maintenance.lock();
+        self.update_index(|index| index.apply_schedule(&schedule))?;
+        *self.schedule.lock() = Some(Arc::new(schedule));
+        Ok(())
+    }
+
+    pub(crate) fn get_retention(&self) -> Option<Retention> {
+        self.published.lock().2
+    }
+
+    /// Ends the repair of the blobs of `certificates`, which stay in the inventory. A later certificate
+    /// makes its blob missing again.
+    pub fn remove_missing_blobs(&self, certificates: &[Certificate]) -> Result<(), StoreError> {
+        let remove = |own| self.update_index(|index| index.remove_missing_blob(own));
+        Ok(certificates.iter().try_for_each(remove)?)
     }
 
     /// Certificates and promises below this are not kept. It is zero while only the own clock supports
@@ -284,7 +313,8 @@ impl Store {
     pub(crate) fn lock_index<T>(&self, update: impl FnOnce(&mut Index) -> T) -> T {
         let mut index = self.index.write();
         let result = update(&mut index);
-        let (statistics, horizon) = &mut *self.published.lock();
+        let (statistics, horizon, retention) = &mut *self.published.lock();
+        *retention = index.retention;
         if statistics.damage_count != index.damage_count || index.progress.horizon < *horizon {
             self.log.clear_recent_fragments();
         }

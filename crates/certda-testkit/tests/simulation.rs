@@ -1,8 +1,8 @@
 //! The simulation's quick set. `certda-testkit simulate` runs any number of seeds.
 
 use certda_testkit::simulation::{
-    EPOCH_CHANGE_SEEDS, FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED, FIRST_REVOCATION_SEED,
-    run_seed, run_seeds,
+    EPOCH_CHANGE_SEEDS, FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED, FIRST_RETENTION_CHANGE_SEED,
+    FIRST_REVOCATION_SEED, run_seed, run_seeds,
 };
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -150,6 +150,12 @@ fn seeds_with_epoch_changes_pass() {
     }
     let seed = EPOCH_CHANGE_SEEDS.start;
     assert_eq!(run_seed(seed), run_seed(seed));
+}
+
+#[test]
+fn seeds_with_changes_of_the_retention_pass() {
+    let counts = assert_seeds_pass((FIRST_RETENTION_CHANGE_SEED..).take(24));
+    assert!(counts.contains_key("epoch/retention"));
 }
 
 #[test]

@@ -282,9 +282,7 @@ impl Validator {
             // It comes first, because the certificate ends the lock.
             let renewal = (certificate.subject.state_header())
                 .and_then(|header| state.find_unresolved_state(header))
-                .and_then(|vote| {
-                    state.create_renewal(vote, &certificate, self.network.parameters())
-                });
+                .and_then(|vote| state.create_renewal(vote, &certificate, &self.network));
             let new_head = (state.is_new_head(&certificate))
                 .then(|| (certificate.subject.app_id(), certificate.timestamp));
             let record = Record::Certificate(certificate.into_verified().into_inner());

@@ -39,7 +39,7 @@ impl DeletionLimit {
         // Whatever was promised before such a step has had its whole retention.
         if let Some(step) = self
             .step
-            .take_if(|step| step.sampled_at.elapsed() > retention + max_lag)
+            .take_if(|step| step.sampled_at.elapsed() > retention.saturating_add(max_lag))
         {
             limit = limit.max(step.extrapolate_time());
         }

@@ -5,7 +5,7 @@
 
 use crate::deletion_limit::DeletionLimit;
 use crate::validator::Validator;
-use certda_core::{Parameters, Timestamp};
+use certda_core::{Certificate, Parameters, Timestamp};
 use parking_lot::Mutex;
 use std::ops::Range;
 use std::time::Duration;
@@ -124,7 +124,7 @@ impl Validator {
     /// Without an agreed time, only what the store has expired on other evidence counts as expired.
     pub(crate) fn get_expiry_cutoff(&self) -> ExpiryCutoff {
         let parameters = self.network.parameters();
-        let Some(retention) = parameters.retention else {
+        let Some(schedule) = self.store.get_retention_schedule() else {
             return ExpiryCutoff {
                 timestamp: Timestamp(0),
                 decrease_count: 0,
@@ -136,7 +136,7 @@ impl Validator {
             // The clocks that agreed may have been corrected since.
             time = time.min(self.environment.now() + max_lag);
         }
-        let timestamp = (time - retention).max(self.store.get_horizon());
+        let timestamp = schedule.compute_cutoff(time).max(self.store.get_horizon());
         if timestamp + max_lag < state.highest_cutoff {
             state.decrease_count += 1;
             state.highest_cutoff = timestamp;
@@ -153,7 +153,7 @@ impl Validator {
     pub(crate) fn may_cutoff_decrease(&self) -> bool {
         let parameters = self.network.parameters();
         let latest_time = self.environment.now() + compute_max_lag(parameters);
-        parameters.retention.is_some() && self.get_agreed_time() > Some(latest_time)
+        self.network.has_expiry() && self.get_agreed_time() > Some(latest_time)
     }
 
     /// Whether the retention from `timestamp` has ended.
@@ -161,12 +161,31 @@ impl Validator {
         timestamp < self.get_expiry_cutoff().timestamp
     }
 
+    /// Whether peers may have deleted `certificate`. After a change of the retention, their horizons can
+    /// be later than this validator's, or can have been.
+    pub(crate) fn is_certificate_expired(&self, certificate: &Certificate) -> bool {
+        self.is_expired(certificate.timestamp)
+            || (self.get_agreed_time()).is_some_and(|now| {
+                !self.may_cutoff_decrease() && self.network.is_expired(certificate, now)
+            })
+    }
+
+    /// The network's parameters, with the period for which this validator keeps everything at `time` as
+    /// the retention (V7).
+    pub(crate) fn compute_storage_parameters(&self, time: Timestamp) -> Parameters {
+        let schedule = self.store.get_retention_schedule();
+        Parameters {
+            retention: schedule.map(|schedule| schedule.compute_period(time)),
+            ..*self.network.parameters()
+        }
+    }
+
     /// Returns the time by which the store may delete.
     pub(crate) fn advance_deletion_time(&self) -> Timestamp {
         let (now, agreed_time) = (self.environment.now(), self.get_agreed_time());
         let mut state = self.expiry.state.lock();
-        state.deletion_time =
-            (state.deletion_limit).advance_time(self.network.parameters(), now, agreed_time);
+        let parameters = self.compute_storage_parameters(state.deletion_time);
+        state.deletion_time = (state.deletion_limit).advance_time(&parameters, now, agreed_time);
         state.deletion_time
     }
 
@@ -174,10 +193,7 @@ impl Validator {
     pub(crate) fn is_deletable(&self, timestamp: Timestamp) -> bool {
         let deletion_time = self.expiry.state.lock().deletion_time;
         self.is_expired(timestamp)
-            && self
-                .network
-                .parameters()
-                .is_expired(timestamp, deletion_time)
+            && (self.compute_storage_parameters(deletion_time)).is_expired(timestamp, deletion_time)
     }
 }
 

@@ -56,7 +56,7 @@ impl Validator {
 
     pub(crate) async fn run_relocation(self: Arc<Self>) {
         let mut next_step_at = Instant::now() + self.compute_phase_offset(CHECKPOINT_INTERVAL);
-        while self.network.parameters().retention.is_some() {
+        while self.network.has_expiry() {
             sleep_until(next_step_at).await;
             let started_at = Instant::now();
             let has_work = self.relocate_records().await.unwrap_or_else(|error| {

@@ -209,6 +209,8 @@ impl Validator {
         environment.spawn(validator.clone().run_catch_up());
         environment.spawn(validator.clone().run_amendment_discovery());
         environment.spawn(validator.clone().run_suspension_checks());
+        environment.spawn(validator.clone().run_end_time_recording());
+        environment.spawn(validator.clone().run_lapsed_blob_checks());
         environment.spawn(validator.clone().run_intent_omission());
         environment.spawn(validator.clone().run_lock_omission());
         environment.spawn(validator.clone().run_background_verification());

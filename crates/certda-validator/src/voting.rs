@@ -225,7 +225,7 @@ impl Validator {
             }
         });
         if let (VerifiedBody::State(proposal), Some(head)) = (body, &state.head) {
-            records.extend(state.create_renewal(proposal, head, self.network.parameters()));
+            records.extend(state.create_renewal(proposal, head, &self.network));
         }
         Ok(())
     }

@@ -204,7 +204,7 @@ impl Auditor {
                 match retry_read(reader.client().timeout, read).await {
                     Ok(StateRange::Certified(mut states)) => {
                         gap.start += states.len() as u64;
-                        states.retain(|state| !reader.is_expired(state.timestamp));
+                        states.retain(|state| !reader.is_expired(state));
                         certificates.extend(states);
                     }
                     Ok(StateRange::Expired { last_sequence, .. }) => {
@@ -428,7 +428,7 @@ impl<F: FnMut(&AvailabilityReport)> HolderCheck<'_, F> {
 
     fn record_blob(&mut self, certificate: &Verified<Certificate>, observations: &[Observation]) {
         let (reader, report) = (&self.auditor.reader, &mut self.report);
-        if reader.is_expired(certificate.timestamp) {
+        if reader.is_expired(certificate) {
             return;
         }
         (self.previous_blob_ids).insert(certificate.subject.stored_blob_id());

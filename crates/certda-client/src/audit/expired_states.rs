@@ -4,7 +4,7 @@ use super::chain::compute_range_length;
 use super::{Auditor, ReplayError};
 use crate::ReadError;
 use crate::reader::{Attempt, StateRange, retry_read};
-use certda_core::{AppId, Timestamp};
+use certda_core::{AppId, Certificate, Timestamp};
 use std::ops::{ControlFlow, Range};
 
 /// The leading states of a range that had expired at a given time.
@@ -59,14 +59,14 @@ impl Auditor {
         attempt: Attempt,
     ) -> Result<ControlFlow<ExpiredPrefix, u64>, ReadError> {
         let reader = &self.reader;
-        let parameters = reader.client().network.parameters();
-        let is_expired = |timestamp: &Timestamp| parameters.is_expired(*timestamp, time);
+        let network = &reader.client().network;
+        let is_expired = |certificate: &Certificate| network.is_expired(certificate, time);
         let states = match reader.read_states(app_id, from, count, attempt).await? {
             StateRange::Certified(states) => states,
             StateRange::Expired {
                 last_sequence,
                 certificate,
-            } if is_expired(&certificate.timestamp) => {
+            } if is_expired(&certificate) => {
                 return Ok(ControlFlow::Continue(last_sequence.saturating_add(1)));
             }
             StateRange::Expired { certificate, .. } => {
@@ -77,12 +77,12 @@ impl Auditor {
                 }));
             }
         };
-        let timestamps = states.iter().map(|state| state.timestamp);
-        let mut timestamps = Vec::from_iter(timestamps.take_while(is_expired));
-        if !timestamps.is_empty() {
-            (reader.raise_state_timestamps(app_id, from, &mut timestamps, attempt)).await?;
+        let certificates = states.iter().map(|state| Certificate::clone(state));
+        let mut certificates = Vec::from_iter(certificates.take_while(is_expired));
+        if !certificates.is_empty() {
+            (reader.apply_renewals(app_id, from, &mut certificates, attempt)).await?;
         }
-        let expired_count = timestamps.into_iter().take_while(is_expired).count();
+        let expired_count = certificates.into_iter().take_while(is_expired).count();
         let end_sequence = from + expired_count as u64;
         Ok(match expired_count < states.len() {
             true => ControlFlow::Break(ExpiredPrefix::from_exact_end(end_sequence)),

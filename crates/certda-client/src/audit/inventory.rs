@@ -254,11 +254,17 @@ async fn collect_certificates(
     let mut missing_keys = BTreeSet::from_iter(keys.iter().copied());
     let mut certificates = Vec::new();
     loop {
-        missing_keys.retain(|key| !reader.is_expired(key.timestamp));
+        let cutoff = get_expiry_cutoff(reader);
+        missing_keys.retain(|key| key.timestamp >= cutoff);
         if missing_keys.is_empty() {
             return Ok(certificates);
         }
         let Some(answer) = poll.receive_answer().await else {
+            // A key has no epoch, and its retention may be shorter than the longest.
+            let (network, now) = (&reader.client().network, reader.estimate_validator_time());
+            if (missing_keys.iter()).all(|key| network.is_vote_expired(key.timestamp, now)) {
+                return Ok(certificates);
+            }
             let cause = format!(
                 "no validator served {} listed certificates",
                 missing_keys.len()
@@ -328,10 +334,10 @@ async fn wait_for_quorum(
     .await
 }
 
-/// Promises dated before this have expired.
+/// Promises of every epoch dated before this have expired.
 fn get_expiry_cutoff(reader: &Reader) -> Timestamp {
     let client = reader.client();
-    let retention = client.network.parameters().retention;
+    let retention = client.network.find_longest_retention();
     retention.map_or(Timestamp(0), |retention| {
         reader.estimate_validator_time() - retention
     })

@@ -66,7 +66,7 @@ impl Reader {
         partial: &PartialFragments,
         attempt: Attempt,
     ) -> Result<Bytes, ReadError> {
-        let (blob_id, mut timestamp) = (certificate.subject.blob_id(), certificate.timestamp);
+        let blob_id = certificate.subject.blob_id();
         let result = match certificate.subject {
             Subject::InvalidEncoding { .. } => {
                 Err(self.read_proof(certificate, partial, attempt).await)
@@ -80,18 +80,19 @@ impl Reader {
             Err(ReadError::Unavailable { cause }) => cause,
             result => return result,
         };
-        let parameters = self.client.network.parameters();
-        let now = self.read_expiry_time(attempt).await;
-        let is_expired = |timestamp| now.is_some_and(|now| parameters.is_expired(timestamp, now));
+        let (network, now) = (&self.client.network, self.read_expiry_time(attempt).await);
+        let is_expired = |own: &Certificate| now.is_some_and(|now| network.is_expired(own, now));
+        let mut latest = Certificate::clone(certificate);
         if let Subject::State(header) = &certificate.subject
-            && is_expired(timestamp)
+            && is_expired(&latest)
         {
-            let timestamps = std::slice::from_mut(&mut timestamp);
-            (self.raise_state_timestamps(header.app_id, header.sequence, timestamps, attempt))
-                .await?;
+            let states = std::slice::from_mut(&mut latest);
+            (self.apply_renewals(header.app_id, header.sequence, states, attempt)).await?;
         }
-        Err(match is_expired(timestamp) {
-            true => ReadError::Expired { timestamp },
+        Err(match is_expired(&latest) {
+            true => ReadError::Expired {
+                timestamp: latest.timestamp,
+            },
             false => ReadError::Unavailable { cause },
         })
     }

@@ -21,9 +21,9 @@ impl Reader {
             return ReadError::Pending;
         };
         let blobs = (self.run_compute_job(|_| list_blobs()).await).unwrap_or_default();
-        let parameters = self.client.network.parameters();
+        let network = &self.client.network;
         let latest = blobs.iter().map(|(_, timestamp)| *timestamp).max();
-        let Some(timestamp) = latest.filter(|latest| parameters.is_expired(*latest, now)) else {
+        let Some(timestamp) = latest.filter(|latest| network.is_vote_expired(*latest, now)) else {
             return ReadError::Pending;
         };
         let is_denied = |(blob_id, _): LockedBlob| async move {

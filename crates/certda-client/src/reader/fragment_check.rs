@@ -66,15 +66,20 @@ pub(crate) fn check_fragment_answer(
                 return Err(format!("the certificate is not about blob {blob_id}"));
             }
             // Its proof may be gone, while a later post of the same blob is still stored.
-            if network.parameters().is_expired(certificate.timestamp, now) {
+            let retention = network.find_longest_retention();
+            if retention.is_some_and(|retention| certificate.timestamp + retention < now) {
                 return Ok(CheckedAnswer::NotServed);
             }
             let certificate = certificate.verify(network);
             let certificate = certificate.map_err(|error| error.to_string())?;
-            Ok(match network.is_old_epoch(certificate.epoch) {
-                true => CheckedAnswer::OldInvalidEncoding(certificate),
-                false => CheckedAnswer::InvalidEncoding(certificate),
-            })
+            // A longer retention keeps the proof past its promise, unless it was deleted before.
+            let is_expired = network.is_expired(&certificate, now);
+            Ok(
+                match is_expired || network.is_old_epoch(certificate.epoch) {
+                    true => CheckedAnswer::OldInvalidEncoding(certificate),
+                    false => CheckedAnswer::InvalidEncoding(certificate),
+                },
+            )
         }
         FragmentAnswer::NotFound => Ok(CheckedAnswer::Denial),
         FragmentAnswer::CatchingUp => Ok(CheckedAnswer::NotServed),

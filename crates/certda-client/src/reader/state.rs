@@ -94,7 +94,7 @@ impl Reader {
                 continue;
             };
             let run = take_consecutive_states(&mut states, app_id, from, count);
-            let is_expired = (run.first()).is_some_and(|first| self.is_expired(first.timestamp));
+            let is_expired = (run.first()).is_some_and(|first| self.is_expired(first));
             let certificates = match self.accept_states(run, attempt).await {
                 Ok(certificates) => certificates,
                 // The other validators may have deleted this old state, and then none confirms it.
@@ -283,7 +283,7 @@ impl Absence {
                 states.iter().flatten().map(|state| (*validator, state))
             })
             .filter(|(_, state)| get_sequence(self.app_id, state) >= Some(self.sequence))
-            .partition(|(_, state)| network.parameters().is_expired(state.timestamp, now));
+            .partition(|(_, state)| network.is_expired(state, now));
         for (validator, [.., first_stored]) in &self.kept_states {
             retained.extend(first_stored.iter().map(|state| (*validator, state)));
         }

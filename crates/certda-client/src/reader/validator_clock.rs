@@ -6,7 +6,7 @@
 use super::poll::Poll;
 use super::retry::{Attempt, retry_read};
 use super::{ReadError, Reader};
-use certda_core::{Request, Response, Timestamp};
+use certda_core::{Certificate, Request, Response, Timestamp};
 use std::cmp::Reverse;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -39,10 +39,10 @@ impl Reader {
         retry_read(self.client.timeout, read).await
     }
 
-    /// The time by which a read may report `Expired`. `None` if the retention is unlimited, or if
+    /// The time by which a read may report `Expired`. `None` if no epoch has a finite retention, or if
     /// no quorum reports its time.
     pub(super) async fn read_expiry_time(&self, attempt: Attempt) -> Option<Timestamp> {
-        self.client.network.parameters().retention?;
+        self.client.network.has_expiry().then_some(())?;
         self.read_validator_time(attempt).await.ok()
     }
 
@@ -55,10 +55,9 @@ impl Reader {
         }
     }
 
-    /// Whether the retention from `timestamp` has ended at [`Self::estimate_validator_time`].
-    pub(crate) fn is_expired(&self, timestamp: Timestamp) -> bool {
-        let parameters = self.client.network.parameters();
-        parameters.is_expired(timestamp, self.estimate_validator_time())
+    /// Whether `certificate` has expired at [`Self::estimate_validator_time`].
+    pub(crate) fn is_expired(&self, certificate: &Certificate) -> bool {
+        (self.client.network).is_expired(certificate, self.estimate_validator_time())
     }
 
     async fn read_validator_time(&self, attempt: Attempt) -> Result<Timestamp, ReadError> {

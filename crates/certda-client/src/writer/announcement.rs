@@ -78,7 +78,10 @@ impl Announcement {
     ) -> Result<(), Interruption> {
         let (timestamp, sequence) = (certificate.timestamp, self.header.sequence);
         let age = context.get_corrected_time().duration_since(timestamp);
-        let retention = context.client.network.parameters().retention;
+        let retention = context
+            .client
+            .network
+            .find_shortest_retention(certificate.epoch);
         if age > MAX_UNCHECKED_BLOB_AGE || retention.is_some_and(|own| age > own / RENEWAL_DIVISOR)
         {
             let fragments = Fragments::OfCertificate(certificate);

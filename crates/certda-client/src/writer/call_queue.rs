@@ -108,9 +108,9 @@ impl CallQueue {
             let existing = Box::new(existing);
             return Err(WriteError::Conflict { existing });
         }
-        let parameters = context.client.network.parameters();
+        let network = &context.client.network;
         if let Some(blob) = block.filter(|_| !is_new)
-            && !parameters.is_expired(certificate.timestamp, context.get_corrected_time())
+            && !network.is_expired(&certificate, context.get_corrected_time())
         {
             restore_blob(context, blob.await?, deadline).await?;
         }

@@ -10,8 +10,8 @@ use super::submission::Submissions;
 use crate::{Client, Reader};
 use bytes::Bytes;
 use certda_core::{
-    AppGrant, AppId, AppSigner, EncodedBlob, KeyRank, NetworkId, Quota, StateHeader, Thresholds,
-    Timestamp, WriterKey, WriterRound,
+    AppGrant, AppId, AppSigner, EncodedBlob, Epoch, KeyRank, NetworkId, Quota, StateHeader,
+    Thresholds, Timestamp, WriterKey, WriterRound,
 };
 use certda_net::JobClass;
 use parking_lot::Mutex;
@@ -49,7 +49,9 @@ pub(super) struct Context {
     /// May hold the write-ahead log of an earlier release.
     pub app_directory: OnceLock<PathBuf>,
     /// When the chain's oldest unfinished block or takeover started, on the local clock.
-    pub chain_started_at: Mutex<Option<Timestamp>>,
+    chain_started_at: Mutex<Option<Timestamp>>,
+    /// The epoch at the last time when `chain_started_at` was `None`.
+    idle_epoch: Mutex<Epoch>,
     /// The chain's requests in flight, each with its sequence. They explain a call's timeout.
     requests: Mutex<Vec<(u64, Weak<Mutex<QuorumCollector>>)>>,
 }
@@ -75,6 +77,7 @@ impl Context {
             retrieval_budget: Mutex::new(super::retrieval::create_default_budget()),
             app_directory: OnceLock::new(),
             chain_started_at: Mutex::default(),
+            idle_epoch: Mutex::default(),
             requests: Mutex::default(),
             client,
             key,
@@ -151,10 +154,17 @@ impl Context {
         }
     }
 
+    pub fn set_chain_start(&self, started_at: Option<Timestamp>) {
+        *self.chain_started_at.lock() = started_at;
+        if started_at.is_none() {
+            *self.idle_epoch.lock() = self.client.network.epoch();
+        }
+    }
+
     /// After a retention, another writer may drop a header as lost. A writer that was paused or cut off
     /// for that long must not sign it again, nor rely on its earlier promises.
     pub fn is_chain_outdated(&self) -> bool {
-        let retention = self.client.network.parameters().retention;
+        let retention = (self.client.network).find_shortest_retention(*self.idle_epoch.lock());
         (retention.zip(*self.chain_started_at.lock())).is_some_and(|(retention, started_at)| {
             self.client.environment.now().duration_since(started_at) > retention / 2
         })

@@ -121,7 +121,7 @@ impl Driver {
         }
         let block_start = self.blocks.first_key_value().map(|(_, own)| own.started_at);
         let round_start = (!self.chain.is_marked()).then_some(self.round_started_at);
-        *self.context.chain_started_at.lock() = round_start.or(block_start);
+        self.context.set_chain_start(round_start.or(block_start));
         let takeover_event = self.takeover_events.as_mut().map(|own| own.1.recv());
         let preparation = self.preparation.as_mut().map(|own| &mut own.1);
         tokio::select! {

@@ -141,10 +141,7 @@ fn an_approval_can_be_repeated_and_needs_a_valid_draft_with_an_open_attempt() {
     );
     let mut unlimited = create_draft(&network, &[], NOW);
     unlimited.amendment.retention_ms = None;
-    assert_refused!(
-        approve_draft(&initial, &network, &unlimited),
-        AgreementError::RetentionChange
-    );
+    assert!(approve_draft(&initial, &network, &unlimited).is_ok());
 }
 
 #[test]

@@ -68,14 +68,13 @@ pub fn describe_blob_certificate(
     certificate: &Verified<Certificate>,
 ) -> BlobCertificate {
     let subject: &Subject = &certificate.subject;
-    let committee = context.client.network.get_committee(certificate.epoch);
-    let retention = committee.and_then(|committee| committee.parameters().retention);
+    let promise_end = context.client.network.compute_promise_end(certificate);
     BlobCertificate {
         app_id: subject.app_id().to_string(),
         blob_id: subject.blob_id().to_string(),
         epoch: certificate.epoch.0,
         timestamp_ms: certificate.timestamp.0,
-        retained_until_ms: retention.map(|retention| (certificate.timestamp + retention).0),
+        retained_until_ms: promise_end.map(|time| time.0),
         signer_count: certificate.signers.signer_count(),
         certificate: encode_certificate_hex(context, certificate),
     }

@@ -218,7 +218,7 @@ impl Store {
     ) -> Option<(SegmentId, SegmentInfo)> {
         let placements = self.files.placements.read();
         let is_expiring = |segment: &SegmentInfo| {
-            (self.retention).is_some_and(|_| segment.latest_promise < index.progress.horizon)
+            (index.retention).is_some_and(|_| segment.latest_promise < index.progress.horizon)
         };
         let mut segments = index.segments.range(..covered_id);
         let (segment_id, segment) = segments.find(|(segment_id, segment)| {

@@ -4,7 +4,7 @@ use super::overlay::{PAGE_LENGTH, decode_value};
 use super::{Index, keys, version_1};
 use crate::{BlobStatus, MissingBlob, log::Location};
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{AppId, BlobHeader, BlobId, CertificateKey, Timestamp};
+use certda_core::{AppId, BlobHeader, BlobId, Certificate, CertificateKey, Timestamp};
 use std::io;
 
 /// Precedes an encoded [`BlobEntry`]. One of version 1 starts with the tag of its [`FragmentState`].
@@ -124,6 +124,21 @@ impl Index {
                 entry.fragment = FragmentState::Lost;
             }
             entry.promised = entry.promised.max(Some(timestamp));
+        })
+    }
+
+    /// Does nothing unless the blob is missing from the timestamp of `certificate`, with no fragment.
+    pub fn remove_missing_blob(&mut self, certificate: &Certificate) -> io::Result<()> {
+        let subject = &certificate.subject;
+        self.update_blob(subject.stored_blob_id(), Some(subject.app_id()), |entry| {
+            if entry.get_location().is_none()
+                && entry.get_certified_timestamp() == Some(certificate.timestamp)
+            {
+                (entry.certified, entry.promised) = (
+                    None,
+                    entry.promised.filter(|own| *own > certificate.timestamp),
+                );
+            }
         })
     }
 

@@ -7,7 +7,7 @@ use super::overlay::{PAGE_LENGTH, compute_successor, decode_value};
 use super::{Index, StateEntry, blobs::BlobEntry, keys};
 use crate::log::{SegmentId, segment::SegmentInfo};
 use crate::retention::Retention;
-use certda_core::{BlobId, Timestamp};
+use certda_core::{BlobId, RetentionSchedule, Timestamp};
 use std::{io, time::Duration};
 
 /// A segment is relocated once the reciprocal of this of its bytes has expired, so that at most three
@@ -19,28 +19,51 @@ impl Index {
     /// contradicts decreases to it.
     pub fn advance_clock(
         &mut self,
-        retention: &Retention,
+        schedule: &RetentionSchedule,
         now: Timestamp,
         interval: Duration,
     ) -> io::Result<Timestamp> {
+        let retention = &self.refresh_retention(schedule);
         // Its signers' clocks or this one are wrong. If it stayed, one clock could move the time later.
         if self.progress.clock.has_future_evidence(retention, now) {
             self.update_summaries()?;
             let timestamp = self.find_latest_leaf_start(now)?;
             self.progress.clock.replace_evidence(timestamp);
         }
-        let target = self.progress.clock.advance_time(retention, now, interval);
-        if retention.is_premature(self.progress.horizon, now) {
+        self.progress.clock.advance_time(retention, now, interval);
+        self.refresh_retention(schedule);
+        let target = self.progress.clock.compute_horizon(schedule);
+        if self.progress.horizon > schedule.compute_cutoff(now) {
             let step = self.progress.horizon.duration_since(target);
             tracing::warn!(?step, "the clock was set back; expiry follows it");
-            self.tables.base.set_expiry_filter(None);
-            self.delete_expired_usage()?;
-            self.progress.horizon = target;
-            self.progress.is_restored = false;
-            self.horizon_decrease_count += 1;
+            self.decrease_horizon(target)?;
         }
         self.is_horizon_checked = true;
         Ok(target)
+    }
+
+    pub(super) fn refresh_retention(&mut self, schedule: &RetentionSchedule) -> Retention {
+        let time = self.progress.clock.get_proven_time();
+        *self.retention.insert(Retention::new(schedule, time))
+    }
+
+    /// A horizon that `schedule` contradicts decreases at once.
+    pub fn apply_schedule(&mut self, schedule: &RetentionSchedule) -> io::Result<()> {
+        self.refresh_retention(schedule);
+        let clock = self.progress.clock;
+        if self.progress.horizon > schedule.compute_cutoff(clock.get_proven_time()) {
+            self.decrease_horizon(clock.compute_horizon(schedule))?;
+        }
+        Ok(())
+    }
+
+    fn decrease_horizon(&mut self, horizon: Timestamp) -> io::Result<()> {
+        self.tables.base.set_expiry_filter(None);
+        self.delete_expired_usage()?;
+        self.progress.horizon = horizon;
+        self.progress.is_restored = false;
+        self.horizon_decrease_count += 1;
+        Ok(())
     }
 
     /// See `Store::restore_time_evidence`.

@@ -27,7 +27,7 @@ use crate::log::{CommittedRecord, Location, LogCursor, RecordSummary, SegmentId}
 use crate::retention::{ExpiryClock, Retention};
 use app_table::AppTable;
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{Bucket, BucketSummary, Record, Timestamp};
+use certda_core::{Bucket, BucketSummary, Record, RetentionSchedule, Timestamp};
 use checks::PendingChecks;
 use moved_segments::MovedSegment;
 use overlay::{Overlay, decode_value};
@@ -87,7 +87,8 @@ pub(crate) struct Index {
     pub late_promise_count: u64,
     /// Whether the horizon was compared with a clock since `open`. Nothing is deleted before that.
     is_horizon_checked: bool,
-    retention: Option<Retention>,
+    /// What applies at the time of the expiry clock.
+    pub retention: Option<Retention>,
     changed_segments: BTreeSet<SegmentId>,
     /// The leaves whose summaries, and those of their ancestors, are stale.
     changed_leaves: BTreeSet<Bucket>,
@@ -106,7 +107,7 @@ fn unseal_entry<T: BorshDeserialize>(bytes: &[u8], name: &str) -> io::Result<T> 
 
 impl Index {
     /// An index that covers none of the log, over an empty `base`.
-    pub fn new(base: Arc<dyn KeyValueIndex>, retention: Option<Retention>) -> Self {
+    pub fn new(base: Arc<dyn KeyValueIndex>, schedule: Option<&RetentionSchedule>) -> Self {
         base.set_expiry_filter(None);
         Self {
             tables: Overlay::new(base),
@@ -125,7 +126,7 @@ impl Index {
             horizon_decrease_count: 0,
             late_promise_count: 0,
             is_horizon_checked: false,
-            retention,
+            retention: schedule.map(|schedule| Retention::new(schedule, Timestamp(0))),
             changed_segments: BTreeSet::new(),
             changed_leaves: BTreeSet::new(),
             cached_children: BTreeMap::new(),
@@ -135,10 +136,13 @@ impl Index {
     }
 
     /// Reads the last checkpoint. The next one rewrites it in the current version.
-    pub fn load(base: Arc<dyn KeyValueIndex>, retention: Option<Retention>) -> io::Result<Self> {
+    pub fn load(
+        base: Arc<dyn KeyValueIndex>,
+        schedule: Option<&RetentionSchedule>,
+    ) -> io::Result<Self> {
         let progress = base.get_value(keys::CHECKPOINT_KEY)?;
         let progress = progress.ok_or_else(|| report_corrupt_index("it has no checkpoint"))?;
-        let mut index = Self::new(base, retention);
+        let mut index = Self::new(base, schedule);
         index.loaded_version = read_version(&progress).unwrap_or(1);
         let is_version_1 = index.loaded_version == 1;
         index.progress = match is_version_1 {
@@ -146,6 +150,9 @@ impl Index {
             false => unseal_entry(&progress, "the checkpoint")?,
         };
         index.loaded_segment_id = index.progress.cursor.segment_id;
+        if let Some(schedule) = schedule {
+            index.refresh_retention(schedule);
+        }
         index.load_checks()?;
         index.load_moved_segments()?;
         index.usage = UsageCounters::load(&index.tables, index.progress.horizon)?;

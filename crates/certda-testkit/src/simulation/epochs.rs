@@ -9,7 +9,7 @@ use super::world::World;
 use certda_core::{
     Amendment, Certificate, CertifiedAmendment, CommitStatement, Epoch, Network, Request,
     SeatChange, SharedNetwork, Statement, Timestamp, ValidatorIndex, ValidatorKeys, VoteAggregator,
-    VoteMessage,
+    VoteMessage, to_milliseconds,
 };
 use certda_validator::NextKeySource;
 use parking_lot::Mutex;
@@ -81,6 +81,24 @@ impl Epochs {
         self.committees.lock()[usize::from(epoch.0)].1[seat.to_usize()].clone()
     }
 
+    /// The shortest retention of the epochs in which a validator can have voted near `timestamp`. An
+    /// epoch has ended once the amendment after the next is certified.
+    pub fn find_promised_retention(&self, timestamp: Timestamp) -> Option<Duration> {
+        let (network, parameters) = (self.network.get_latest(), self.network.parameters());
+        let margin = parameters.vote_window + 2 * parameters.clock_allowance;
+        let find_epoch = |time: Timestamp| {
+            let amendments = network.list_amendments(Epoch::FIRST);
+            let earlier =
+                amendments.take_while(|certified| certified.certificate.timestamp <= time);
+            earlier
+                .last()
+                .map_or(0, |certified| certified.amendment.epoch.0)
+        };
+        (find_epoch(timestamp - margin).saturating_sub(1)..=find_epoch(timestamp + margin))
+            .filter_map(|epoch| network.get_committee(Epoch(epoch))?.parameters().retention)
+            .min()
+    }
+
     /// Signs with every key of `epoch`.
     pub fn sign_certificate<S: Statement>(
         &self,
@@ -99,14 +117,25 @@ impl Epochs {
     }
 }
 
-/// Certifies an amendment with `events`, and starts the new operators. No running validator has it yet.
-/// Leaves out a replacement that the fault budget does not allow, and a second pending rotation.
+/// [`certify_retention`] with the present retention.
+#[cfg(test)]
 pub(super) fn certify_amendment(
     world: &World,
     events: &[(ValidatorIndex, SeatEvent)],
 ) -> CertifiedAmendment {
+    certify_retention(world, events, world.epochs.network.parameters().retention)
+}
+
+/// Certifies an amendment with `events` and `retention`, and starts the new operators. No running validator
+/// has it yet. Leaves out a replacement that the fault budget does not allow, and a second pending rotation.
+pub(super) fn certify_retention(
+    world: &World,
+    events: &[(ValidatorIndex, SeatEvent)],
+    retention: Option<Duration>,
+) -> CertifiedAmendment {
     let (epochs, network) = (&world.epochs, world.epochs.network.get_latest());
     let mut amendment: Amendment = (network.create_amendment()).expect("a run has few epochs");
+    amendment.retention_ms = retention.map(to_milliseconds);
     let mut keys = epochs.committees.lock()[usize::from(network.epoch().0)]
         .1
         .clone();
@@ -208,6 +237,15 @@ fn draw_events(world: &World) -> Vec<(ValidatorIndex, SeatEvent)> {
     seats.into_iter().map(draw_event).collect()
 }
 
+fn draw_retention(world: &World) -> Option<Duration> {
+    let (current, random) = (world.epochs.network.parameters().retention?, &world.random);
+    if !world.scenario.has_retention_changes || random.draw_chance(0.4) {
+        return Some(current);
+    }
+    world.count_event("epoch/retention");
+    (!random.draw_chance(0.1)).then(|| random.draw_duration(10_000..=60_000))
+}
+
 /// Each amendment follows once enough validators are in the previous epoch to have signed it.
 pub(super) async fn change_epochs(world: Arc<World>) {
     let (scenario, random) = (&world.scenario, &world.random);
@@ -218,7 +256,7 @@ pub(super) async fn change_epochs(world: Arc<World>) {
         if !world.is_injecting_faults() {
             return;
         }
-        certify_amendment(&world, &draw_events(&world));
+        certify_retention(&world, &draw_events(&world), draw_retention(&world));
         // A liar hides it for a while.
         sleep(random.draw_duration(0..=random.choose_item(&[0, 0, 3000]))).await;
         let is_entered = || count_current_validators(&world) >= required_count;

@@ -329,9 +329,7 @@ impl HonestApp {
     }
 
     pub fn check_chain(&self) {
-        let parameters = self.world.network.parameters();
-        let may_be_expired =
-            |timestamp, now| parameters.is_expired(timestamp, now + parameters.clock_allowance);
+        let may_be_expired = |timestamp, now| self.world.may_be_expired_at(timestamp, now);
         let result = (self.blocks.lock()).check_chain(&self.list_chain(), may_be_expired);
         if let Err(finding) = result {
             self.report_finding(finding);

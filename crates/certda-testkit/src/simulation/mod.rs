@@ -48,7 +48,8 @@ use tokio::time::sleep_until;
 use world::World;
 
 pub use scenario::{
-    EPOCH_CHANGE_SEEDS, FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED, FIRST_REVOCATION_SEED,
+    EPOCH_CHANGE_SEEDS, FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED, FIRST_RETENTION_CHANGE_SEED,
+    FIRST_REVOCATION_SEED,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]

@@ -284,7 +284,7 @@ impl World {
             (proposals.find_latest_timestamp(blob_id))
                 .max(proposals.find_latest_proof_timestamp(blob_id))
         };
-        let retention = self.network.parameters().retention;
+        let retention = self.epochs.network.find_longest_retention();
         let is_signed = match vote.subject.state_header() {
             Some(header) => self.ledger.lock().has_header(header),
             None => vote.timestamp == vote.signed_at,

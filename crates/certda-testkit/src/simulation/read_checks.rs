@@ -146,11 +146,7 @@ pub(super) async fn check_head(
         }
         Err(ReadError::NotFound) if state_count.is_none() => return,
         Err(ReadError::Expired { timestamp })
-            if availability != Availability::Required
-                && (world.network.parameters()).is_expired(
-                    *timestamp,
-                    world.read_true_time() + world.network.parameters().clock_allowance,
-                ) =>
+            if availability != Availability::Required && world.may_be_expired(*timestamp) =>
         {
             return world.count_event("read/expired");
         }

@@ -28,6 +28,8 @@ pub const FIRST_DELEGATION_SEED: u64 = 400_000;
 pub const FIRST_COMBINED_SEED: u64 = 450_000;
 /// In each million seeds, these have epoch changes. A quarter of them have revocations too.
 pub const EPOCH_CHANGE_SEEDS: std::ops::Range<u64> = 300_000..400_000;
+/// Those of them from this offset start with a finite retention, which amendments change.
+pub const FIRST_RETENTION_CHANGE_SEED: u64 = 380_000;
 /// Longer than the 60 s that a recovering validator waits for holders, and than every retention.
 const MAX_LONG_OUTAGE: Duration = Duration::from_secs(120);
 
@@ -71,6 +73,7 @@ pub(super) struct Scenario {
     pub has_epoch_changes: bool,
     /// The Byzantine validators hold every key of the old epochs.
     pub has_leaked_keys: bool,
+    pub has_retention_changes: bool,
 }
 
 /// How the honest apps use their writers.
@@ -167,6 +170,7 @@ impl Scenario {
             has_delegations: false,
             has_epoch_changes: false,
             has_leaked_keys: false,
+            has_retention_changes: false,
         }
     }
 

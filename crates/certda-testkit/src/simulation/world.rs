@@ -10,7 +10,7 @@ use super::proposals::Proposals;
 use super::random::Random;
 use super::scenario::{
     EPOCH_CHANGE_SEEDS, FIRST_COMBINED_SEED, FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED,
-    FIRST_REVOCATION_SEED, Scenario,
+    FIRST_RETENTION_CHANGE_SEED, FIRST_REVOCATION_SEED, Scenario,
 };
 use super::transport::SimulatedTransport;
 use borsh::BorshSerialize;
@@ -80,6 +80,10 @@ impl World {
         if EPOCH_CHANGE_SEEDS.contains(&(seed % FIRST_LONG_OUTAGE_SEED)) {
             (scenario.has_epoch_changes, scenario.has_revocations) = (true, seed % 4 == 3);
             scenario.has_leaked_keys = random.draw_chance(0.6);
+            if seed % FIRST_LONG_OUTAGE_SEED >= FIRST_RETENTION_CHANGE_SEED {
+                scenario.has_retention_changes = true;
+                scenario.parameters.retention = Some(random.draw_duration(10_000..=60_000));
+            }
         }
         if scenario.has_delegations && seed % FIRST_LONG_OUTAGE_SEED >= FIRST_COMBINED_SEED {
             scenario.has_epoch_changes = matches!(seed % 3, 1 | 2);
@@ -185,11 +189,13 @@ impl World {
 
     /// Whether any host may regard the retention from `timestamp` as ended.
     pub fn may_be_expired(&self, timestamp: Timestamp) -> bool {
-        let parameters = self.network.parameters();
-        parameters.is_expired(
-            timestamp,
-            self.read_true_time() + parameters.clock_allowance,
-        )
+        self.may_be_expired_at(timestamp, self.read_true_time())
+    }
+
+    pub fn may_be_expired_at(&self, timestamp: Timestamp, time: Timestamp) -> bool {
+        let latest_time = time + self.network.parameters().clock_allowance;
+        (self.epochs.find_promised_retention(timestamp))
+            .is_some_and(|retention| timestamp + retention < latest_time)
     }
 
     /// Whether the blob of `header` may have expired since its first intent or signature.

@@ -123,7 +123,7 @@ impl Admission {
             max_app_frame_bytes,
             max_peer_frame_bytes: max_response_bytes,
             started_at: Instant::now(),
-            retention: network.parameters().retention,
+            retention: network.find_longest_retention(),
             accounts: Mutex::default(),
             peers: (network.thresholds().validator_indexes())
                 .map(create_peer)

@@ -176,7 +176,6 @@ impl Validator {
 
     /// The outcome of `task`, if it needs no other validator.
     pub(super) async fn resolve_locally(&self, task: &Task) -> Result<Option<Outcome>, Refusal> {
-        let parameters = self.network.parameters();
         if self.is_deletable(task.body.timestamp()) {
             return Ok(Some(Outcome::Resolved));
         }
@@ -186,7 +185,7 @@ impl Validator {
         Ok(match &task.body {
             ProposalBody::Blob(blob) => {
                 let status = self.read_blob_status(blob.blob_id).await?;
-                match super::is_covered(parameters, &status, blob.timestamp) {
+                match super::is_covered(&self.network, &status, blob.timestamp) {
                     true => Some(Outcome::Resolved),
                     false if task.goal.is_intent() => self.resolve_intent_locally(blob, &status),
                     false => None,
@@ -299,14 +298,17 @@ impl Validator {
             {
                 self.broadcast_certificate(neighbor);
             }
-            completion.timestamp = select_state_timestamp(parameters, body.timestamp(), now);
+            completion.timestamp = select_state_timestamp(&self.network, body.timestamp(), now);
             let status = self.read_blob_status(subject.blob_id()).await?;
             if let Some(proof) = self.read_proof_certificate(&status).await?
                 && !self.publish_current_proof(proof, &completion).await
             {
                 // The holders of the blob's own fragments may still be a quorum.
-                completion.timestamp =
-                    select_state_timestamp(parameters, body.timestamp(), self.get_proposal_time());
+                completion.timestamp = select_state_timestamp(
+                    &self.network,
+                    body.timestamp(),
+                    self.get_proposal_time(),
+                );
             }
         }
         let (signed_at, is_blob) = (body.timestamp(), subject.state_header().is_none());
@@ -339,7 +341,7 @@ impl Validator {
         let (subject, proven_at, timestamp) =
             (proof.subject, proof.timestamp, completion.timestamp);
         self.broadcast_certificate(proof);
-        if super::is_kept_from(self.network.parameters(), Some(proven_at), timestamp) {
+        if super::is_kept_from(&self.network, Some(proven_at), timestamp) {
             return true;
         }
         let create_request = |_| Request::RenewProof {

@@ -240,7 +240,7 @@ impl Validator {
     }
 
     /// Whether `holder_count` claims among `answer_count` answers rule out `k` holders.
-    pub(super) fn is_short_of_holders(&self, answer_count: usize, holder_count: usize) -> bool {
+    pub(crate) fn is_short_of_holders(&self, answer_count: usize, holder_count: usize) -> bool {
         let thresholds = self.network.thresholds();
         let unanswered_count = thresholds.validator_count() - answer_count;
         holder_count + unanswered_count < thresholds.data_fragment_count()
@@ -256,11 +256,11 @@ impl Validator {
         let request = Request::GetPromises {
             blob_ids: List(blobs.iter().map(|(blob_id, _)| *blob_id).collect()),
         };
-        let retention = self.network.parameters().retention;
+        let has_expiry = self.network.has_expiry();
         let timestamps = Vec::from_iter(
             blobs
                 .iter()
-                .map(|(_, since)| retention.and(*since).unwrap_or_default()),
+                .map(|(_, since)| since.filter(|_| has_expiry).unwrap_or_default()),
         );
         (self.collect_claims(&request, &timestamps, is_proven, role)).await
     }

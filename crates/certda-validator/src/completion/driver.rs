@@ -215,13 +215,12 @@ impl Validator {
         let _ = self.log.write(&[]).await;
         let blob_ids = blobs.iter().map(|(blob_id, _)| *blob_id).collect();
         let statuses = self.read_blob_statuses(blob_ids).await?;
-        let parameters = self.network.parameters();
         let lost = blobs
             .iter()
             .zip(statuses)
             .filter(|((_, timestamp), status)| {
                 status.promised.is_none()
-                    && !super::is_covered(parameters, status, *timestamp)
+                    && !super::is_covered(&self.network, status, *timestamp)
                     && !self.is_expired(*timestamp)
             });
         let mut summary = self.completion.summary.lock();

@@ -51,17 +51,17 @@ impl Validator {
         signed_at: Timestamp,
         status: &BlobStatus,
     ) -> Result<(), Refusal> {
-        let (app_id, parameters) = (subject.app_id(), self.network.parameters());
+        let app_id = subject.app_id();
         // A later signature on a header lets its votes form a later certificate, whatever the retention.
         let is_claim = |claim: Option<Timestamp>| match subject {
             Subject::State(_) => claim >= Some(signed_at),
-            _ => is_kept_from(parameters, claim, signed_at),
+            _ => is_kept_from(&self.network, claim, signed_at),
         };
         let (grant, delegation, is_claimed) = {
             let state = self.log.lock_app(app_id);
             let is_claimed = match subject.state_header() {
                 Some(header) => is_claim(state.find_claim(header)),
-                None => is_claim(status.promised) || is_covered(parameters, status, signed_at),
+                None => is_claim(status.promised) || is_covered(&self.network, status, signed_at),
             };
             (state.grant.clone(), state.delegation, is_claimed)
         };

@@ -28,7 +28,7 @@ use crate::tuning::{
 };
 use batches::ProvenAncestors;
 use certda_core::{
-    AppId, BlobId, Parameters, Refusal, StateHeader, Thresholds, Timestamp, ValidatorIndex,
+    AppId, BlobId, Network, Parameters, Refusal, StateHeader, Thresholds, Timestamp, ValidatorIndex,
 };
 use certda_net::RateLimiter;
 use certda_store::BlobStatus;
@@ -189,12 +189,8 @@ pub(crate) fn is_ahead(parameters: &Parameters, signed_at: Timestamp, now: Times
 
 /// The timestamp at which a header from `signed_at` is completed at `now`. With a retention, a later
 /// one than the app's is a new vote to resolve, so it is allowed only after half of the vote window.
-fn select_state_timestamp(
-    parameters: &Parameters,
-    signed_at: Timestamp,
-    now: Timestamp,
-) -> Timestamp {
-    let is_recent = parameters.retention.is_some() && now < signed_at + parameters.vote_window / 2;
+fn select_state_timestamp(network: &Network, signed_at: Timestamp, now: Timestamp) -> Timestamp {
+    let is_recent = network.has_expiry() && now < signed_at + network.parameters().vote_window / 2;
     if is_recent {
         signed_at
     } else {
@@ -204,20 +200,16 @@ fn select_state_timestamp(
 
 /// Whether a promise from `promised` lasts as long as one from `timestamp`.
 pub(crate) fn is_kept_from(
-    parameters: &Parameters,
+    network: &Network,
     promised: Option<Timestamp>,
     timestamp: Timestamp,
 ) -> bool {
-    promised.is_some_and(|promised| parameters.retention.is_none() || promised >= timestamp)
+    promised.is_some_and(|promised| !network.has_expiry() || promised >= timestamp)
 }
 
 /// Whether a stored certificate, of the blob or of its proof, makes repair keep it from `timestamp`.
-pub(crate) fn is_covered(
-    parameters: &Parameters,
-    status: &BlobStatus,
-    timestamp: Timestamp,
-) -> bool {
-    is_kept_from(parameters, get_covered_timestamp(status), timestamp)
+pub(crate) fn is_covered(network: &Network, status: &BlobStatus, timestamp: Timestamp) -> bool {
+    is_kept_from(network, get_covered_timestamp(status), timestamp)
 }
 
 fn get_covered_timestamp(status: &BlobStatus) -> Option<Timestamp> {

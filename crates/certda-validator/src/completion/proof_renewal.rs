@@ -35,7 +35,7 @@ impl Validator {
         let proven_at = status.invalid_encoding.map(|key| key.timestamp);
         if subject.state_header().is_some()
             && status.promised.is_none()
-            && is_kept_from(self.network.parameters(), proven_at, timestamp)
+            && is_kept_from(&self.network, proven_at, timestamp)
             && let Some(proof) = self.read_proof_certificate(status).await?
         {
             let (app_id, blob_id) = (subject.app_id(), proof.subject.stored_blob_id());

@@ -91,7 +91,7 @@ impl Validator {
         let status = self.read_blob_status(subject.blob_id()).await?;
         let mut outdated = None;
         let is_ancestor = match subject.state_header() {
-            None if is_covered(self.network.parameters(), &status, signed_at)
+            None if is_covered(&self.network, &status, signed_at)
                 && !(self.has_old_coverage(completer, subject.blob_id(), &status)).await? =>
             {
                 return Ok(Response::Done);
@@ -133,7 +133,7 @@ impl Validator {
             let apps = self.log.lock_apps();
             (apps.get_state(account.app_id).locks.find_lock(header)).is_none()
         };
-        let is_chargeable = !is_kept_from(self.network.parameters(), status.promised, signed_at)
+        let is_chargeable = !is_kept_from(&self.network, status.promised, signed_at)
             || (!is_ancestor && subject.state_header().is_some_and(is_unlocked));
         let causes_debt = || !is_ended && is_chargeable && !account.has_quota_for(size);
         // Before the checks of the debt, which no wait for peers may separate from the charge.
@@ -208,7 +208,7 @@ impl Validator {
                 is_new_vote = records.len() > earlier_count;
             }
             if let (VerifiedBody::State(proposal), Some(outdated)) = (&body, &outdated)
-                && let Some(renewal) = state.create_renewal(proposal, outdated, parameters)
+                && let Some(renewal) = state.create_renewal(proposal, outdated, &self.network)
             {
                 // An app can sign all its states again, so a renewal costs what a lock does.
                 if !is_ended {
@@ -221,8 +221,8 @@ impl Validator {
                 self.completion.record_repeated_vote(blob_id, timestamp);
             }
             // The lock has the app's timestamp, and a hidden certificate with this vote lasts longer.
-            if !is_kept_from(parameters, Some(signed_at), kept_from)
-                && !is_covered(parameters, &status, kept_from)
+            if !is_kept_from(&self.network, Some(signed_at), kept_from)
+                && !is_covered(&self.network, &status, kept_from)
             {
                 let vote = BlobProposal {
                     app_id: account.app_id,
@@ -236,7 +236,7 @@ impl Validator {
             // No lock stands for this vote if the app has signed an expired ancestor again.
             if let VerifiedBody::State(proposal) = &body
                 && is_ancestor
-                && !is_covered(parameters, &status, signed_at)
+                && !is_covered(&self.network, &status, signed_at)
                 && (state.find_unresolved_state(proposal.header()))
                     .is_none_or(|held| held.timestamp() < signed_at)
             {
@@ -251,7 +251,7 @@ impl Validator {
             let age = arrived_at.duration_since(signed_at);
             let is_new_fragment = matches!(promise.record, Record::Fragment { .. }) && !is_recent;
             let is_new_promise =
-                is_new_vote && !is_kept_from(parameters, status.promised, kept_from);
+                is_new_vote && !is_kept_from(&self.network, status.promised, kept_from);
             if is_new_fragment || (is_new_promise && promise.is_renewal) {
                 account.charge_completion(promise.get_stored_size(), 0, age);
             }
@@ -330,7 +330,7 @@ impl Validator {
         let is_allowed = match body {
             ProposalBody::Blob(_) => signed_at <= timestamp,
             ProposalBody::State(_) => {
-                timestamp == select_state_timestamp(parameters, signed_at, timestamp)
+                timestamp == select_state_timestamp(&self.network, signed_at, timestamp)
             }
         };
         // Only a receipt is signed at a timestamp before the app's.
@@ -340,7 +340,9 @@ impl Validator {
             false => is_allowed && check_vote_window(parameters, timestamp, now).is_ok(),
         };
         let is_overdue = signed_at + MIN_COMPLETION_AGE <= now || is_ahead;
-        (is_valid && is_overdue && !parameters.is_expired(signed_at, now.max(timestamp)))
+        let time = now.max(timestamp);
+        let is_expired = (self.compute_storage_parameters(time)).is_expired(signed_at, time);
+        (is_valid && is_overdue && !is_expired)
             .then_some(())
             .ok_or(Refusal::OutsideVoteWindow {
                 validator_time: now,
@@ -423,7 +425,7 @@ impl Validator {
             needs_claims = true;
         }
         let blob_id = subject.blob_id();
-        if needs_claims && !is_kept_from(self.network.parameters(), status.promised, signed_at) {
+        if needs_claims && !is_kept_from(&self.network, status.promised, signed_at) {
             completer.charge_cost(POLL_COST);
             if !self.is_widely_claimed(blob_id, signed_at).await {
                 return Err(refuse_unclaimed(blob_id, signed_at));
@@ -463,11 +465,7 @@ impl Validator {
 
     /// Whether a hidden certificate from `signed_at` would outlast `certificate`.
     pub(super) fn is_outdated(&self, certificate: &Certificate, signed_at: Timestamp) -> bool {
-        !is_kept_from(
-            self.network.parameters(),
-            Some(certificate.timestamp),
-            signed_at,
-        )
+        !is_kept_from(&self.network, Some(certificate.timestamp), signed_at)
     }
 
     pub(super) async fn locate_header(&self, header: &StateHeader) -> Result<Position, Refusal> {

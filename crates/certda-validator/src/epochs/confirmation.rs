@@ -176,24 +176,24 @@ impl Validator {
     ) -> Result<bool, Refusal> {
         unconfirmed.retain(|certificate| {
             let state = self.log.lock_app(certificate.subject.app_id());
-            !state.is_new_head(certificate) && !self.is_expired(certificate.timestamp)
+            !state.is_new_head(certificate) && !self.is_certificate_expired(certificate)
         });
         if unconfirmed.is_empty() {
             return Ok(false);
         }
-        let parameters = *self.network.parameters();
+        let network = self.network.get_latest();
         let find_needed = move |store: &Store| {
             for certificate in unconfirmed {
                 let status = store.get_blob_status(certificate.subject.blob_id())?;
                 // With a retention, the stored certificate of a state can expire before this one.
                 let state = certificate.subject.state_header();
-                let lacks_state = match state.filter(|_| parameters.retention.is_none()) {
+                let lacks_state = match state.filter(|_| !network.has_expiry()) {
                     Some(header) => {
                         (store.read_states(header.app_id, header.sequence, 1)?).is_empty()
                     }
                     None => false,
                 };
-                if lacks_state || !is_covered(&parameters, &status, certificate.timestamp) {
+                if lacks_state || !is_covered(&network, &status, certificate.timestamp) {
                     return Ok(true);
                 }
             }

@@ -3,9 +3,11 @@
 //! This file applies certified amendments. `seat` decides which keys have which seat, `discovery`
 //! fetches missed amendments, and `peer_transport` keeps the answers of two epochs apart. `confirmation`
 //! checks old certificates with the peers, and `suspension` handles the heads that they do not confirm.
+//! `end_times` records when a longer retention stopped applying to new votes.
 
 mod confirmation;
 mod discovery;
+mod end_times;
 mod peer_transport;
 mod retirement;
 mod seat;
@@ -178,7 +180,9 @@ impl Validator {
             is_retired: seat.is_none(),
             ..file.clone()
         };
-        let file = self.replace_epoch_file(file, content).await?;
+        let file = self
+            .replace_epoch_file(file, content, later.clone())
+            .await?;
         let is_rotation = seat.as_ref().is_some_and(|seat| seat.uses_next_keys);
         self.publish_epoch(later.clone(), seat)?;
         self.rank_stored_grants();
@@ -197,13 +201,18 @@ impl Validator {
         Ok(())
     }
 
-    /// The job holds the guard, so that no write overlaps one whose caller was cancelled.
+    /// Also gives the store the retention of `network`, whose amendments `content` has, so that a longer
+    /// one applies before the first vote that promises it. The job holds the guard, so that no write overlaps one whose caller was cancelled.
     async fn replace_epoch_file(
         &self,
         file: OwnedMutexGuard<EpochFile>,
         content: EpochFile,
+        network: Arc<Network>,
     ) -> Result<OwnedMutexGuard<EpochFile>, Refusal> {
-        let write = move |store: &Store| store.write_epoch_file(&content).map(|()| (file, content));
+        let write = move |store: &Store| {
+            store.write_epoch_file(&content)?;
+            seat::apply_retention(store, &network, &content).map(|()| (file, content))
+        };
         let (mut file, content) = self.run_on_store(JobClass::Commit, write).await?;
         *file = content;
         Ok(file)

@@ -1,7 +1,9 @@
 //! Which seat a validator's keys have, and whether its directory has had that seat without a gap.
 
 use crate::validator::StartError;
-use certda_core::{Committee, Epoch, Network, SharedNetwork, ValidatorIndex, ValidatorKeys};
+use certda_core::{
+    Committee, Epoch, Network, RetentionSchedule, SharedNetwork, ValidatorIndex, ValidatorKeys,
+};
 use certda_store::{Disk, EpochFile, Store, StoreError};
 use std::sync::Arc;
 
@@ -66,6 +68,15 @@ pub fn load_stored_amendments(
     Ok(file)
 }
 
+pub(super) fn apply_retention(
+    store: &Store,
+    network: &Network,
+    file: &EpochFile,
+) -> Result<(), StoreError> {
+    let schedule = RetentionSchedule::new(network, &file.end_times);
+    schedule.map_or(Ok(()), |schedule| store.set_retention_schedule(schedule))
+}
+
 impl Seat {
     /// Whether the held keys have the seat in `epoch`, and in every later one.
     pub fn is_held_since(&self, epoch: Epoch) -> bool {
@@ -93,11 +104,16 @@ impl Seat {
             store.mark_lock_loss(lock_loss.get_or_insert_with(|| reason.to_owned()))?;
             file.first_seat_epoch = network.epoch();
         }
+        if lock_loss.is_some() {
+            // The seat may have voted in those epochs since this directory left them (V7).
+            file.end_times.clear();
+        }
         file.amendments = network.list_amendments(Epoch::FIRST).cloned().collect();
         file.is_retired = self.is_retired;
         if intact.as_ref() != Some(&file) {
             store.write_epoch_file(&file)?;
         }
+        apply_retention(store, network, &file)?;
         if let Some(source) = next_keys.filter(|_| self.uses_next_keys) {
             source.erase_previous_keys();
         }

@@ -112,7 +112,9 @@ impl Validator {
                 suspended_app_ids,
                 ..file.clone()
             };
-            file = self.replace_epoch_file(file, content).await?;
+            file = self
+                .replace_epoch_file(file, content, self.network.get_latest())
+                .await?;
         }
         let (suspensions, app_ids) = (&self.epochs.suspensions, &file.suspended_app_ids);
         suspensions.state.write().0.clone_from(app_ids);

@@ -29,7 +29,7 @@ impl Validator {
         peer: ValidatorIndex,
         gapless_apps: &GaplessApps,
     ) -> Result<(), PeerError> {
-        if self.network.parameters().retention.is_none() {
+        if !self.network.has_expiry() {
             return Ok(());
         }
         stream::iter(self.list_gaps(gapless_apps).await?)
@@ -84,7 +84,7 @@ impl Validator {
         let Some(certificate) = candidates.find(|certificate| {
             let header = certificate.subject.state_header();
             header.is_some_and(|header| header.app_id == app_id && header.sequence >= start)
-                && self.is_expired(certificate.timestamp)
+                && self.is_certificate_expired(certificate)
         }) else {
             return Ok(());
         };

@@ -12,6 +12,7 @@ mod early_denials;
 mod encoding_reports;
 mod expired_states;
 mod invalid_encoding;
+mod lapsed_blobs;
 mod leases;
 mod progress;
 mod proof_admission;
@@ -33,6 +34,7 @@ use certda_net::JobClass;
 use early_denials::EarlyDenials;
 use encoding_reports::EncodingReports;
 use invalid_encoding::ProofQueue;
+use lapsed_blobs::LapsedBlobs;
 use leases::KeyLeases;
 use parking_lot::Mutex;
 use progress::ComparisonProgress;
@@ -41,6 +43,7 @@ use proof_voting::ProofVoting;
 use receiver::UnsyncedBlobs;
 use repairer::Repairer;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -57,6 +60,7 @@ pub(crate) struct Repair {
     early_denials: EarlyDenials,
     /// The entries of the missing list that had expired at the last sweep. The store removes them later.
     expired_missing_count: AtomicU64,
+    lapsed_blobs: Arc<LapsedBlobs>,
     leases: KeyLeases,
     /// The buckets that each peer's periodic exchange has yet to visit.
     paused_exchanges: Mutex<BTreeMap<ValidatorIndex, Vec<BucketSummary>>>,
@@ -79,6 +83,7 @@ impl Repair {
             early_denials: EarlyDenials::default(),
             expired_missing_count: AtomicU64::new(0),
             paused_exchanges: Mutex::default(),
+            lapsed_blobs: Arc::default(),
             leases: KeyLeases::default(),
             imports: Semaphore::new(CONCURRENT_IMPORT_COUNT),
             coding_lock: tokio::sync::Mutex::default(),

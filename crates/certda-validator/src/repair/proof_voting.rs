@@ -138,7 +138,7 @@ impl Validator {
                 (apps.get_state(vote.app_id).unresolved).find_unsigned_vote(vote.blob_id);
             (self.completion.vote_windows.lock()).record_unknown_window(vote.blob_id);
             let mut records = vec![promise.record];
-            match is_kept_from(self.network.parameters(), voted_at, timestamp) {
+            match is_kept_from(&self.network, voted_at, timestamp) {
                 true => (self.completion).record_repeated_vote(vote.blob_id, timestamp),
                 false => records.push(Record::BlobVote(vote)),
             }
@@ -162,7 +162,7 @@ impl Validator {
         let status = self.read_blob_status(blob_id).await?;
         let proven_at = status.invalid_encoding.map(|key| key.timestamp);
         Ok(status.certified == Some(timestamp)
-            || (parameters.retention.is_some()
+            || (self.network.has_expiry()
                 && proven_at < Some(timestamp)
                 && self.is_promised_from(blob_id, timestamp).await))
     }
@@ -301,7 +301,8 @@ impl Validator {
     /// The timestamp of the first promise on a proof's blob. If it were later than the certificate's,
     /// the fragment would outlast that. No signature rests on this promise.
     fn choose_promise_start(&self, proposed: Timestamp, certified: Option<Timestamp>) -> Timestamp {
-        let (parameters, now) = (self.network.parameters(), self.get_proposal_time());
+        let now = self.get_proposal_time();
+        let parameters = self.compute_storage_parameters(now);
         // The app is charged again after the promise expires, which the proposer must not hasten.
         let earliest = (parameters.retention).map_or(Timestamp(0), |retention| now - retention / 2);
         certified

@@ -388,11 +388,12 @@ impl Validator {
             }
         }
         for (blob_id, is_restored) in attempted.iter().zip(outcomes) {
-            schedule.scheduled.remove(blob_id);
+            let timestamp = schedule.scheduled.remove(blob_id);
             if is_restored {
                 schedule.failures.remove(blob_id);
             } else {
                 self.record_failure(schedule, *blob_id);
+                timestamp.inspect(|timestamp| self.record_failed_repair(*blob_id, *timestamp));
             }
         }
         stalled_request

@@ -4,6 +4,7 @@
 //! is empty. An app can keep the list from ever being empty, so the number of snapshots is limited.
 //! Entries after the first are writes that this validator did not receive, and promised nothing of.
 
+use super::lapsed_blobs::LapsedBlobs;
 use super::progress::{Comparison, Stage};
 use crate::validator::Validator;
 use certda_core::{BlobId, Refusal, Timestamp};
@@ -22,11 +23,12 @@ pub(super) struct MissingSnapshot {
     blobs: Vec<(BlobId, Timestamp)>,
 }
 
-/// Removes the last of `blobs` until one is neither restored nor before `cutoff`.
+/// Removes the last of `blobs` until one is neither restored, overdue, nor before `cutoff`.
 fn remove_restored_blobs(
     store: &Store,
     blobs: &mut Vec<(BlobId, Timestamp)>,
     cutoff: Timestamp,
+    lapsed_blobs: &LapsedBlobs,
 ) -> Result<(), StoreError> {
     while let Some((blob_id, timestamp)) = blobs.pop() {
         let status = store.get_blob_status(blob_id)?;
@@ -40,7 +42,7 @@ fn remove_restored_blobs(
             // The proof takes the place of an invalid encoding.
             let proof = store.read_certificate(&key)?;
             blobs.extend(proof.map(|proof| (proof.subject.stored_blob_id(), key.timestamp)));
-        } else if status.missing.is_some() {
+        } else if (status.missing).is_some_and(|since| !lapsed_blobs.is_overdue((blob_id, since))) {
             blobs.push((blob_id, timestamp));
             break;
         }
@@ -96,8 +98,10 @@ impl Validator {
             count += 1;
         }
         let is_last = blobs.is_empty() || count == MAX_SNAPSHOT_COUNT;
-        let shorten =
-            move |store: &Store| remove_restored_blobs(store, &mut blobs, cutoff).map(|()| blobs);
+        let lapsed_blobs = self.repair.lapsed_blobs.clone();
+        let shorten = move |store: &Store| {
+            remove_restored_blobs(store, &mut blobs, cutoff, &lapsed_blobs).map(|()| blobs)
+        };
         let blobs = self.run_on_store(JobClass::Read, shorten).await?;
         if is_last && blobs.is_empty() {
             (self.repair.progress).record_stage(comparison, Stage::Restored);

@@ -30,8 +30,6 @@ impl CertificateSummary {
     pub fn new(network: &Network, certificate: &Certificate) -> Self {
         let subject = &certificate.subject;
         let header = subject.state_header();
-        let committee = network.get_committee(certificate.epoch);
-        let retention = committee.and_then(|committee| committee.parameters().retention);
         Self {
             kind: match subject {
                 Subject::Blob { .. } => "blob_certificate",
@@ -45,7 +43,7 @@ impl CertificateSummary {
             header_hash: header.map(|header| header.compute_hash()),
             previous_header_hash: header.map(|header| header.previous_header_hash),
             timestamp_ms: certificate.timestamp,
-            retained_until_ms: retention.map(|retention| certificate.timestamp + retention),
+            retained_until_ms: network.compute_promise_end(certificate),
             epoch: certificate.epoch,
             signer_count: certificate.signers.signer_count(),
             certificate: hex::encode(encode_certificate(network, certificate)),

@@ -50,7 +50,16 @@ pub async fn describe_changes(
                 humantime::format_duration(retention).to_string()
             })
         });
-        lines.push(format!("retention: {old_text} becomes {new_text}"));
+        let effect = match (old_retention, new_retention) {
+            (_, None) => {
+                "no amendment can make it finite again, and disks must grow for ever".to_owned()
+            }
+            (Some(old), Some(new)) if new < old => format!("disks are freed after {old_text}"),
+            _ => "disks must hold that much".to_owned(),
+        };
+        lines.push(format!(
+            "retention: {old_text} becomes {new_text}; earlier certificates keep theirs; {effect}"
+        ));
     }
     if let Some(change) = &amendment.admin_change {
         let (old_key, new_key) = (network.admin_key(), change.admin_key);

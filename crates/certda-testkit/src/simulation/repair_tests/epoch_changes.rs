@@ -35,7 +35,10 @@ fn get_epoch(world: &World, seat: ValidatorIndex) -> Option<Epoch> {
 }
 
 /// Shows the amendments to the validators of `seats`, or to their predecessors.
-async fn deliver_to_seats(world: &World, seats: impl IntoIterator<Item = ValidatorIndex>) {
+pub(super) async fn deliver_to_seats(
+    world: &World,
+    seats: impl IntoIterator<Item = ValidatorIndex>,
+) {
     let deliver = async |seat| {
         let running = world.cluster.lock().get_node(seat).find_any_process();
         if let Some(running) = running {

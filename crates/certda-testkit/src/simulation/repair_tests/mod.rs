@@ -35,6 +35,7 @@ mod relocations;
 mod repeated_proposals;
 mod replaced_disks;
 mod replacements;
+mod retention_changes;
 mod returning_apps;
 mod revocations;
 mod saturation;

@@ -199,20 +199,20 @@ impl AppChecker {
         match entry {
             Entry::Block => size = self.check_blob(&header)?,
             Entry::InvalidEncoding => self.check_proof(&header)?,
-            Entry::Expired(_) => self.check_expiry(sequence, certificate.timestamp)?,
+            Entry::Expired(_) => self.check_expiry(sequence, &certificate)?,
         }
         Ok(((header.sequence == sequence).then_some(header), size))
     }
 
     /// No validator's clock is available offline, and the local one must not decide the result.
     /// An expired range counts as missed either way.
-    fn check_expiry(&self, sequence: u64, timestamp: Timestamp) -> Result<()> {
-        let parameters = self.network.parameters();
+    fn check_expiry(&self, sequence: u64, certificate: &Certificate) -> Result<()> {
+        let timestamp = certificate.timestamp;
         ensure!(
-            parameters.retention.is_some(),
+            self.network.compute_promise_end(certificate).is_some(),
             "the manifest lists it as expired, but the retention from {timestamp} has not ended: it is unlimited"
         );
-        if !parameters.is_expired(timestamp, self.now) {
+        if !self.network.is_expired(certificate, self.now) {
             tracing::warn!(
                 app_id = %self.app_id,
                 sequence,

@@ -182,10 +182,10 @@ impl Export {
 
     /// Whether `app` starts after a block that is not known to have expired at its first run.
     fn omits_retained_block(&self, app_id: AppId, app: &AppExport) -> bool {
-        match self.network.parameters().retention {
-            None => app.first_sequence > 0,
+        match self.network.has_expiry() {
+            false => app.first_sequence > 0,
             // Without a finished search, as in versions 1 and 2, this run's search decides.
-            Some(_) => (self.position.requests.get(&app_id)).is_some_and(|request| {
+            true => (self.position.requests.get(&app_id)).is_some_and(|request| {
                 request.is_gap_search_finished() && request.starts_after_initial_gap()
             }),
         }

@@ -17,7 +17,7 @@ use certda_client::{
     Auditor, ExpiredPrefix, PendingState, ReadError, Reader, ReplayError, ReplayItem,
     ReplayOptions, create_directory, write_file_atomically,
 };
-use certda_core::{AppId, Artifact, Network, Timestamp};
+use certda_core::{AppId, Artifact, SharedNetwork, Timestamp};
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered, SelectAll};
 use futures::{FutureExt, StreamExt};
@@ -81,7 +81,7 @@ struct GapSearch {
 struct Replay {
     arguments: ReplayArguments,
     is_json: bool,
-    network: Arc<Network>,
+    network: SharedNetwork,
     reader: Reader,
     auditor: Auditor,
     export: Option<Export>,
@@ -108,7 +108,7 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         return Err(ExitReason::Usage.to_error(format!("--from {from} is above --to {to}")));
     }
     let reader = Reader::new(options.create_client()?);
-    let network = reader.client().network.get_latest();
+    let network = reader.client().network.clone();
     let output_directory = arguments.output_dir.as_deref();
     let export = output_directory.map(|directory| {
         Export::open(
@@ -302,7 +302,7 @@ impl Replay {
             true => request.initial_state_count,
             false => request.initial_state_count.min(request.first_sequence),
         };
-        if self.network.parameters().retention.is_some()
+        if self.network.has_expiry()
             && request.initial_gap_end_sequence < max_gap_end_sequence
             && (self.export.is_some() || self.arguments.from == Some(Start::Oldest))
         {
@@ -429,7 +429,7 @@ impl Replay {
     }
 
     fn queue_app(&mut self, app_id: AppId, request: AppRequest, options: ReplayOptions) {
-        let has_retention = self.network.parameters().retention.is_some();
+        let has_retention = self.network.has_expiry();
         let is_sliced = has_retention && self.arguments.all && !options.follow;
         let sliced_end_sequence = if is_sliced { request.end_sequence } else { 0 };
         self.queue.add_app(app_id, options, sliced_end_sequence);
@@ -484,7 +484,7 @@ impl Replay {
         (app.is_before_first_block
             && self.arguments.from == Some(Start::Oldest)
             && range.is_initial_gap(app.request.initial_state_count, self.arguments.to)
-            && (self.network.parameters()).is_expired(certificate.timestamp, initial_time))
+            && self.network.is_expired(certificate, initial_time))
         .then(|| ReplayItem::Expired {
             first_sequence,
             last_sequence,
@@ -514,8 +514,11 @@ impl Replay {
         let expired_count = range.count_overlap(0, None);
         self.summary.expired_count += expired_count;
         self.progress_bar.inc(expired_count);
-        let (request, parameters) = (&mut app.request, self.network.parameters());
-        if !parameters.is_expired(certificate.timestamp, Timestamp(request.initial_time_ms)) {
+        let request = &mut app.request;
+        if !self
+            .network
+            .is_expired(certificate, Timestamp(request.initial_time_ms))
+        {
             // The manifest has no timestamps, so later runs tell this range from the initial gap by the count.
             request.close_initial_gap(first_sequence, get_sequence(certificate));
             (self.export.iter_mut()).for_each(|export| export.record_request(app_id, *request));
@@ -711,8 +714,9 @@ impl Replay {
             && self.arguments.from == Some(Start::Oldest)
             && self.arguments.to.is_none()
             && app.is_before_first_block
-            && (self.network.parameters())
-                .is_expired(timestamp, Timestamp(app.request.initial_time_ms))
+            && self
+                .network
+                .is_vote_expired(timestamp, Timestamp(app.request.initial_time_ms))
         {
             // The initial gap extends over the locked headers at the end of the chain.
             return;

@@ -8,13 +8,15 @@ use crate::governance::{
 };
 use crate::options::GlobalOptions;
 use crate::output::{check_output, print_summary, write_output};
+use crate::units::parse_positive_duration;
 use anyhow::{Context, Result, ensure};
 use certda_client::{Client, Reader, read_grant_file};
-use certda_core::{Amendment, AppGrant, Network, ValidatorIndex};
+use certda_core::{Amendment, AppGrant, Network, ValidatorIndex, to_milliseconds};
 use clap::ArgGroup;
 use serde_json::json;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::time::Duration;
 
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("grants").requires("admin")))]
@@ -40,6 +42,9 @@ pub struct AmendArguments {
     /// With --admin: keep only these grants, which may be none
     #[arg(long, value_name = "GRANT_FILE", num_args = 0.., group = "grants")]
     keep_grants: Option<Vec<PathBuf>>,
+    /// How long validators keep a blob that is certified from the next epoch on, or `unlimited`
+    #[arg(long, value_name = "DURATION", group = "changes", value_parser = parse_retention)]
+    retention: Option<Retention>,
     /// Draft the amendment of this draft again, with a later attempt
     #[arg(long, value_name = "DRAFT_FILE")]
     retry: Option<PathBuf>,
@@ -49,6 +54,21 @@ pub struct AmendArguments {
     /// The draft, for every operator's `network approve`
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
+}
+
+/// `None` is unlimited.
+#[derive(Clone, Copy)]
+struct Retention(Option<Duration>);
+
+fn parse_retention(text: &str) -> Result<Retention, String> {
+    if text.trim().eq_ignore_ascii_case("unlimited") {
+        return Ok(Retention(None));
+    }
+    let duration = parse_positive_duration(text)?;
+    match duration.subsec_nanos().is_multiple_of(1_000_000) {
+        true => Ok(Retention(Some(duration))),
+        false => Err(format!("expected whole milliseconds, found {text:?}")),
+    }
 }
 
 fn parse_move(text: &str) -> Result<(ValidatorIndex, String), String> {
@@ -114,6 +134,9 @@ async fn build_amendment(
     arguments: &AmendArguments,
 ) -> Result<Amendment> {
     let mut amendment = (network.create_amendment()).context("the network is in its last epoch")?;
+    if let Some(Retention(retention)) = arguments.retention {
+        amendment.retention_ms = retention.map(to_milliseconds);
+    }
     let mut moves = arguments.moves.clone();
     for path in &arguments.validator {
         let file: NewValidatorFile =
