@@ -8,5 +8,6 @@ mod acceptance;
 mod agreement;
 mod committees;
 mod fixture;
+mod retention;
 mod validity;
 mod vectors;

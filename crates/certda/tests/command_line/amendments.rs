@@ -176,3 +176,52 @@ fn operators_replace_the_admin_key_and_rotate_a_key_after_a_rival_draft() {
         Epoch(1)
     );
 }
+
+#[test]
+fn each_block_is_kept_for_the_retention_of_its_epoch() {
+    let workspace = Workspace::with_localnet(&format!("{SHORT_WINDOW} --apps 1 --retention 5s"));
+    let app_id = workspace.get_app_id();
+    let change_retention = |retention: &str, review: &str| {
+        workspace.wait_until_ready();
+        let changes = format!("--retention {retention}");
+        let approve = create_draft(&workspace, retention, &changes);
+        let unconfirmed = format!("network approve {retention} {}", format_config(0));
+        workspace.assert_failure(&unconfirmed, 2, review);
+        approve_draft(&workspace, &approve, 0);
+        approve_draft(&workspace, &approve, 1);
+        approve_draft(&workspace, &format!("{approve} --wait"), 2);
+    };
+    // Returns the length of the promise.
+    let post_block = |sequence: u8| {
+        workspace.write_blob("block", 1000 + usize::from(sequence));
+        let root = format_root(sequence);
+        let summary = workspace.run_json(&format!("post block --state-root {root}"));
+        let timestamp_ms = summary["timestamp_ms"].as_u64().unwrap();
+        Some(summary["retained_until_ms"].as_u64()? - timestamp_ms)
+    };
+    let get_exit_code = |sequence: u8| {
+        let get = format!("get --app-id {app_id} --sequence {sequence} --output -");
+        workspace.run_command(&get).status.code()
+    };
+    assert_eq!(post_block(0), Some(5000));
+    wait_until(|| get_exit_code(0) == Some(4));
+
+    change_retention("1h", "retention: 5s becomes 1h");
+    assert_eq!(post_block(1), Some(3_600_000));
+    change_retention("2s", "disks are freed after 1h");
+    assert_eq!(post_block(2), Some(2000));
+    // A new validator fetches block 1, which two of the three retentions would have deleted.
+    std::thread::sleep(Duration::from_secs(5));
+    workspace.run_json("localnet replace --dir net 0");
+    workspace.run_json("localnet kill --dir net 2-3");
+    workspace.run_json(&format!("get --app-id {app_id} --sequence 1 --output copy"));
+    workspace.run_json("localnet start --dir net 2-3");
+
+    change_retention("unlimited", "retention: 2s becomes unlimited");
+    assert_eq!(post_block(3), None);
+    assert_eq!([0, 1, 2, 3].map(get_exit_code), [4, 0, 0, 0].map(Some));
+    let replay = format!("audit replay --app-id {app_id} --from oldest");
+    assert_eq!(workspace.run_json(&replay)["missed_count"], 0);
+    let finite = "network amend --retention 1d --output draft";
+    workspace.assert_failure(finite, 1, "cannot follow an unlimited one");
+}
