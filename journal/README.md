@@ -31,6 +31,7 @@ at its own time. [docs/](../docs) describes the present.
 | [settlement-review.md](settlement-review.md) | An independent review of range proofs and settlement |
 | [speed-review.md](speed-review.md) | An independent review of the AVX2 lanes, key tables, cheaper passes and relays |
 | [removed-tests/review.md](removed-tests/review.md) | An independent review of the tests that changed with the writer |
+| [removed-tests/epoch-changes.md](removed-tests/epoch-changes.md) | The checks that changed when the simulation began to change epochs |
 | [large-proofs.md](large-proofs.md) | Certifying a large proof of an invalid encoding |
 | [forced-recovery.md](forced-recovery.md) | Recovery after more than f lost disks |
 | [following-epochs.md](following-epochs.md) | How a client learns of an amendment, and where it stores it |

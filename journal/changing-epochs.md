@@ -38,4 +38,4 @@ The differences have had no independent review, and the models do not include th
 - A reader needed `f + 1` equal certificates of an invalid encoding, but correct validators hold different proofs.
 - Of seeds 300,000 to 301,999, two failed `P4_no_progress`: 300564 and 301995. In both a liar blocks a header that few validators hold, as in cases that the fault model lists without an epoch change. Neither was examined further. Seeds 450,000 to 451,999, which add delegations, passed.
 - A state that was completed over an old proof of an invalid encoding stayed in the missing lists for good: a batched fetch reports no old certificate, so no repairer renewed the proof. A repairer now uses its own.
-- An app can wait for good if its head is on at most f validators when it becomes old, and its blob expires before a completion. That takes two epoch changes and a whole retention without a completion, which the simulation's retention of 10 to 40 s allows. The run then ends early, and counts `epoch/stranded_head`.
+- An app can wait for good if its head is on at most f validators when it becomes old, and its blob expires before a completion. That takes two epoch changes and a whole retention without a completion, which the simulation's retention of 10 to 40 s allows. The run then requires no progress of that app, and counts `epoch/stranded_head`.

@@ -11,7 +11,7 @@ use super::world::World;
 use certda_client::Reader;
 use certda_core::{AppId, AppState, Epoch, Request, Response, ValidatorState};
 use futures::future::join_all;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -32,15 +32,15 @@ pub(super) async fn check_healing(world: &Arc<World>, apps: &[HonestApp]) {
         wait_for_success(world, "healing_not_ready", async || check_readiness(world)
             .await),
     );
-    let find_stranded_head = async || has_stranded_head(world).await;
-    if wait_for_success(world, "healing_head_not_confirmed", find_stranded_head).await {
-        return world.count_event("epoch/stranded_head");
-    }
-    join_all(apps.iter().map(check_revocation)).await;
-    join_all(apps.iter().map(HonestApp::check_progress)).await;
-    join_all(apps.iter().map(check_delegation)).await;
+    let list_stranded = async || list_stranded_apps(world).await;
+    let stranded = wait_for_success(world, "healing_head_not_confirmed", list_stranded).await;
+    (stranded.iter()).for_each(|_| world.count_event("epoch/stranded_head"));
+    let apps = || (apps.iter()).filter(|app| !stranded.contains(&app.key.app_id()));
+    join_all(apps().map(check_revocation)).await;
+    join_all(apps().map(HonestApp::check_progress)).await;
+    join_all(apps().map(check_delegation)).await;
     let heads = wait_for_success(world, "healing_not_converged", async || {
-        check_convergence(world).await
+        check_other_apps(world, &stranded).await
     });
     let heads = heads.await;
     for reader_index in 0..READER_COUNT {
@@ -51,6 +51,7 @@ pub(super) async fn check_healing(world: &Arc<World>, apps: &[HonestApp]) {
     let app_ids = world.ledger.lock().count_final_states().into_keys();
     let read_head = async |app_id| {
         let availability = match has_undecided_header(world, app_id).await {
+            _ if stranded.contains(&app_id) => Availability::MayBeUnavailable,
             true => Availability::MayBePending,
             false => Availability::Required,
         };
@@ -60,15 +61,18 @@ pub(super) async fn check_healing(world: &Arc<World>, apps: &[HonestApp]) {
     process.kill();
 }
 
-/// Whether an old head is on at most `f` honest validators, and expiry or rival locks keep it from a
-/// second certificate. Its app may then wait for good, as `docs/fault-model.md` states. Fails while
+/// The apps whose old heads are on at most `f` honest validators, and that expiry or rival locks keep
+/// from a second certificate. They may wait for good, as `docs/fault-model.md` states. Fails while
 /// such a head can still be completed.
-async fn has_stranded_head(world: &World) -> Result<bool, String> {
+async fn list_stranded_apps(world: &World) -> Result<BTreeSet<AppId>, String> {
     let network = world.epochs.network.get_latest();
     if !network.is_old_epoch(Epoch::FIRST) {
-        return Ok(false);
+        return Ok(BTreeSet::new());
     }
-    let (app_ids, mut is_stranded) = (world.ledger.lock().count_final_states().into_keys(), false);
+    let (app_ids, mut stranded) = (
+        world.ledger.lock().count_final_states().into_keys(),
+        BTreeSet::new(),
+    );
     for app_id in app_ids {
         let states = list_app_states(world, app_id).await;
         let state_counts = Vec::from_iter(states.iter().map(AppState::next_sequence));
@@ -88,9 +92,9 @@ async fn has_stranded_head(world: &World) -> Result<bool, String> {
                 "the validators have {state_counts:?} states of app {app_id}"
             ));
         }
-        is_stranded = true;
+        stranded.insert(app_id);
     }
-    Ok(is_stranded)
+    Ok(stranded)
 }
 
 /// Whether the honest validators alone cannot rule out a header above the head.
@@ -146,10 +150,19 @@ pub(super) async fn check_holders(world: &World, entries: &[Certifiable]) -> Res
     Ok(())
 }
 
+#[cfg(test)]
 pub(super) async fn check_convergence(world: &World) -> Result<Heads, String> {
+    check_other_apps(world, &BTreeSet::new()).await
+}
+
+/// Checks that the heads of all apps but `excluded` have converged, and that every blob is held.
+async fn check_other_apps(world: &World, excluded: &BTreeSet<AppId>) -> Result<Heads, String> {
     check_readiness(world).await?;
     let (mut heads, final_counts) = (Heads::new(), world.ledger.lock().count_final_states());
-    for (app_id, final_count) in final_counts {
+    for (app_id, final_count) in final_counts
+        .into_iter()
+        .filter(|(app_id, _)| !excluded.contains(app_id))
+    {
         let states = list_app_states(world, app_id).await;
         let state_counts = Vec::from_iter(states.iter().map(AppState::next_sequence));
         let state_count = state_counts.iter().copied().max().unwrap_or(0);
