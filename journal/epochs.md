@@ -325,6 +325,6 @@ Paths are in `crates/certda-*/src`.
 | 3b. Governance: V3, V4 | Built. [governance.md](governance.md) has its choices, and where it differs from these rules |
 | 3c. Handover: H1 to H3, H5, H6, H8 | Built. [changing-epochs.md](changing-epochs.md) has its choices, and where it differs from these rules |
 | 3d. Clients: H4 to H6, H8, H9 | Built. [following-epochs.md](following-epochs.md) has its choices, and where it differs from these rules |
-| 3e. Other verifiers | Built in [the TypeScript client](typescript-client.md#old-certificates) and [the contracts](evm-verifier.md#amendments). `checks/promises` reads only epoch 0 |
+| 3e. Other verifiers | Built in [the TypeScript client](typescript-client.md#old-certificates), [the contracts](evm-verifier.md#amendments) and `checks/promises` |
 | 4. Retention: V7 | Built. [changing-retention.md](changing-retention.md) has its choices, and where it differs from these rules |
 | 5. Writer keys: V5, V6 | Built: see [writer-keys.md](writer-keys.md) |

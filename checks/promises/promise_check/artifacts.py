@@ -6,25 +6,17 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
-from blake3 import blake3
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from py_arkworks_bls12381 import GT, G1Point, G2Point, Scalar
 
+from .amendments import list_committees
+from .encoding import VOTE_TAG, decode_signature, decode_signers, encode_string, hash_value
 from .network import Network
 
-VOTE_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 CERTIFICATE_FILE, INVALID_ENCODING_FILE, EQUIVOCATION_FILE, RANGE_PROOF_FILE = range(4)
 BLOB_SUBJECT, STATE_SUBJECT, INVALID_ENCODING_SUBJECT = range(3)
 SUBJECT_LENGTHS = {BLOB_SUBJECT: 65, STATE_SUBJECT: 137, INVALID_ENCODING_SUBJECT: 97}
-
-
-def encode_string(text: str) -> bytes:
-    return struct.pack("<I", len(text)) + text.encode()
-
-
-def hash_value(domain: str, value: bytes) -> bytes:
-    return blake3(encode_string(domain) + value).digest()
 
 
 def compute_network_id(network: Network) -> bytes:
@@ -47,6 +39,7 @@ class Certificate:
 
     subject: bytes
     timestamp_ms: int
+    epoch: int
     signers: int
     signature: bytes
 
@@ -79,18 +72,30 @@ class Certificate:
         return hash_value("certda/v1/subject", self.subject).hex()
 
 
+def check_file_version(artifact: str, certificate: Certificate) -> Certificate:
+    if (version := int(artifact[12:14], 16)) != (2 if certificate.epoch else 1):
+        raise ValueError(f"file version {version} is wrong for epoch {certificate.epoch}")
+    return certificate
+
+
 class Verifier:
     """Every method that parses or verifies raises `ValueError` for invalid input."""
 
     def __init__(self, network: Network) -> None:
         self.network = network
         self.network_id = compute_network_id(network)
-        self._vote_keys = [G2Point.from_compressed_bytes(key) for key in network.vote_keys]
+        self.committees = list_committees(network, self.network_id)
+        self._vote_keys = [
+            [G2Point.from_compressed_bytes(key) for key in committee.vote_keys]
+            for committee in self.committees
+        ]
 
     def split_file(self, artifact: str) -> tuple[int, bytes]:
         """Returns the file kind and the body."""
         content = bytes.fromhex(artifact)
-        if len(content) < 41 or content[:39] != b"certda\x01" + self.network_id:
+        if len(content) < 41 or content[:39] not in (
+            b"certda" + version + self.network_id for version in (b"\1", b"\2")
+        ):
             raise ValueError(f"file header {content[:40].hex()} is not of this network")
         return content[39], content[40:]
 
@@ -99,7 +104,7 @@ class Verifier:
         file_kind, body = self.split_file(artifact)
         if file_kind != CERTIFICATE_FILE:
             raise ValueError(f"file kind {file_kind} is not a certificate")
-        return self.parse_certificate_body(body)
+        return check_file_version(artifact, self.parse_certificate_body(body))
 
     def split_range_proof(self, artifact: str) -> tuple[Certificate, bytes]:
         """Returns the certificate, whose signature is not checked, and the opening."""
@@ -109,7 +114,9 @@ class Verifier:
         if body[0] == INVALID_ENCODING_SUBJECT:
             raise ValueError("the subject of a range proof is an invalid encoding")
         length = self._get_certificate_length(body)
-        return self.parse_certificate_body(body[:length]), body[length:]
+        return check_file_version(artifact, self.parse_certificate_body(body[:length])), body[
+            length:
+        ]
 
     def _get_certificate_length(self, body: bytes) -> int:
         if not body or body[0] not in SUBJECT_LENGTHS:
@@ -119,24 +126,27 @@ class Verifier:
     def parse_certificate_body(self, body: bytes) -> Certificate:
         if len(body) != self._get_certificate_length(body):
             raise ValueError(f"certificate length {len(body)} is wrong")
-        count = self.network.validator_count
-        subject_length, bitmap_length = SUBJECT_LENGTHS[body[0]], (count + 7) // 8
-        timestamp_ms, stated_length = struct.unpack_from("<QI", body, subject_length)
-        signers = int.from_bytes(body[subject_length + 12 : -48], "little")
-        if stated_length != bitmap_length or signers >> count:
-            raise ValueError(f"bitmap {signers:#x} of length {stated_length} is malformed")
-        if signers.bit_count() < count - self.network.fault_bound:
-            raise ValueError(f"signer count {signers.bit_count()} is below the quorum")
-        return Certificate(body[:subject_length], timestamp_ms, signers, body[-48:])
+        subject_length = SUBJECT_LENGTHS[body[0]]
+        timestamp_ms, stated_length, epoch = struct.unpack_from("<QHH", body, subject_length)
+        bitmap = body[subject_length + 12 : -48]
+        if stated_length != len(bitmap):
+            raise ValueError(f"the bitmap's length is {stated_length}, expected {len(bitmap)}")
+        signers = decode_signers(bitmap, self.network.validator_count)
+        if epoch >= len(self.committees):
+            raise ValueError(f"the network file has no amendment for epoch {epoch}")
+        return Certificate(body[:subject_length], timestamp_ms, epoch, signers, body[-48:])
 
-    def encode_message(self, domain: str, subject: bytes, timestamp_ms: int) -> bytes:
+    def encode_message(
+        self, domain: str, subject: bytes, timestamp_ms: int, epoch: int = 0
+    ) -> bytes:
         subject_hash = hash_value("certda/v1/subject", subject)
-        fields = struct.pack("<QB32sQ", 0, subject[0], subject_hash, timestamp_ms)
+        fields = struct.pack("<QB32sQ", epoch, subject[0], subject_hash, timestamp_ms)
         return encode_string(domain) + self.network_id + fields
 
     def find_invalid_signatures(self, certificates: Sequence[Certificate]) -> list[Certificate]:
         with suppress(ValueError):
-            self._verify_batch(certificates)
+            for epoch in {certificate.epoch for certificate in certificates}:
+                self._verify_batch(epoch, [item for item in certificates if item.epoch == epoch])
             return []
         if len(certificates) == 1:
             return list(certificates)
@@ -144,17 +154,14 @@ class Verifier:
         halves = certificates[:middle], certificates[middle:]
         return [invalid for half in halves for invalid in self.find_invalid_signatures(half)]
 
-    def _verify_batch(self, certificates: Sequence[Certificate]) -> None:
+    def _verify_batch(self, epoch: int, certificates: Sequence[Certificate]) -> None:
         """Checks a random linear combination, with one pairing for each validator's key."""
         signature_sum = message_sum = G1Point.identity()
-        unsigned_sums = [G1Point.identity()] * len(self._vote_keys)
+        unsigned_sums = [G1Point.identity()] * self.network.validator_count
         for certificate in certificates:
-            signature = G1Point.from_compressed_bytes(certificate.signature)
-            is_canonical = signature.to_compressed_bytes() == certificate.signature
-            if not is_canonical or signature == G1Point.identity():
-                raise ValueError(f"signature {certificate.signature.hex()} is an invalid point")
+            signature = decode_signature(certificate.signature)
             message = self.encode_message(
-                "certda/v1/vote", certificate.subject, certificate.timestamp_ms
+                "certda/v1/vote", certificate.subject, certificate.timestamp_ms, epoch
             )
             weight = Scalar(secrets.randbits(64) | 1)
             point = G1Point.hash_to_curve(message, VOTE_TAG) * weight
@@ -164,7 +171,7 @@ class Verifier:
                 if not certificate.signers >> index & 1:
                     unsigned_sums[index] += point
         points = [message_sum - unsigned_sum for unsigned_sum in unsigned_sums]
-        if not GT.pairing_check([-signature_sum, *points], [G2Point(), *self._vote_keys]):
+        if not GT.pairing_check([-signature_sum, *points], [G2Point(), *self._vote_keys[epoch]]):
             raise ValueError("the pairing check failed")
 
     def verify_equivocation(self, body: bytes) -> None:

@@ -48,7 +48,9 @@ class AuditorHost:
         addresses = settings.network.addresses
         self._fragment_client = FragmentClient(settings.openssl, network_id, addresses, log)
         self._auditor, self._small_block_auditor = Observer(command, log), Observer(command, log)
-        testkit = Observer([settings.testkit, *settings.options], log)
+        testkit = Observer(
+            [settings.testkit, f"--network={settings.latest_network_file}", "--json"], log
+        )
         self._dishonest = DishonestApps(
             testkit, self._auditor, settings.end_ms, settings.retention_ms
         )

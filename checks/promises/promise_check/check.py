@@ -8,7 +8,17 @@ from collections.abc import Callable, Iterator
 from dataclasses import asdict, replace
 from pathlib import Path
 
-from . import app_faults, coverage, holders, liveness, range_proofs, safety, writer_changes
+from . import (
+    app_faults,
+    coverage,
+    epochs,
+    events,
+    holders,
+    liveness,
+    range_proofs,
+    safety,
+    writer_changes,
+)
 from .faults import read_faults
 from .history import CLOCK_ERROR_MS, History, Violation
 from .network import Network
@@ -48,6 +58,12 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     writer_changes.check_preconditions,
     writer_changes.check_synchronization,
     writer_changes.check_revocations,
+    writer_changes.check_delegations,
+    epochs.check_amendments,
+    epochs.check_epoch_order,
+    events.check_event_order,
+    events.check_expired_events,
+    events.check_event_delivery,
     coverage.check_coverage,
 ]
 
@@ -65,7 +81,7 @@ def describe_violation(violation: Violation) -> dict[str, object]:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--network", type=Path, required=True, help="the network file")
+    parser.add_argument("--network", type=Path, required=True, help="the latest network file")
     parser.add_argument("--faults", type=Path, required=True, help="the fault log")
     parser.add_argument(
         "--clock-error-ms",

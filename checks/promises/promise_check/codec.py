@@ -8,7 +8,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from .artifacts import hash_value
+from .encoding import hash_value
 
 Symbols = NDArray[np.int64]
 

@@ -33,6 +33,10 @@ def count_outcomes(history: History) -> dict[str, int]:
         "blocks refused by a revocation": ("revoked_post", "revoked"),
         "blobs refused by a revocation": ("revoked_blob", "revoked"),
         "grants after a revocation": ("grant", "ok"),
+        "delegations": ("delegate", "ok"),
+        "blocks refused for an ended key": ("ended_key_post", "key_replaced"),
+        "events": ("event", "ok"),
+        "streams that their follower closed": ("follow", "ok"),
         "range proofs": ("get_range_proof", "ok"),
     }
     return {
@@ -63,6 +67,9 @@ def count_workloads(history: History) -> dict[str, int]:
         "heads": sum(bool(call.artifact) for call in history.get_calls("get_head")),
         "availability audits that exit with 0": sum(
             call.outcome == "ok" for call in history.get_calls("availability")
+        ),
+        "writes after an amendment": sum(
+            history.certificates[write.artifact].epoch > 0 for write in history.writes
         ),
         "replayed blocks": len(history.get_calls("replay_block")),
         "writes refused by a quota": sum(

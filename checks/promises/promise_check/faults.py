@@ -10,8 +10,11 @@ from .records import Call
 
 # The only fault that is not injected: the hosting platform reports a machine as down.
 LOST_MACHINE_KIND = "lost_machine"
+REPLACED_OPERATOR_KIND = "replaced_operator"
+# A rotation names no validator, since it excuses nothing.
+AMENDMENT_KINDS = frozenset({REPLACED_OPERATOR_KIND, "rotated_key"})
 DISK_LOSS_KINDS = frozenset(
-    {LOST_MACHINE_KIND, "replaced_machine", "wiped_disk", "restored_backup"}
+    {LOST_MACHINE_KIND, REPLACED_OPERATOR_KIND, "replaced_machine", "wiped_disk", "restored_backup"}
 )
 BYZANTINE_KIND = "byzantine"
 RESTART_KINDS = DISK_LOSS_KINDS | {"crash", "power_loss"}

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from .records import Call, CallLog, get_time_ms, hash_content
@@ -18,15 +19,26 @@ HTTP_TIMEOUT_SECONDS = 60
 class Gateway:
     """Restarts the process if it exits unasked. `NAME.pid` lets a fault schedule kill it."""
 
-    def __init__(self, name: str, command: list[str], port: int, directory: Path, log: CallLog):
+    def __init__(
+        self,
+        name: str,
+        command: list[str],
+        port: int,
+        directory: Path,
+        log: CallLog,
+        prepare_start: Callable[[], None] | None = None,
+    ):
         self._command = [*command, "--listen", f"127.0.0.1:{port}"]
-        self._port = port
+        self.port = port
         self._path = directory / name
         self._log = log
+        self._prepare_start = prepare_start
         self._stopped_process: subprocess.Popen[bytes] | None = None
         self.start_process()
 
     def start_process(self) -> None:
+        if self._prepare_start:
+            self._prepare_start()
         with self._path.with_suffix(".log").open("a") as output:
             self._process = subprocess.Popen(self._command, stdout=output, stderr=output)
         self._path.with_suffix(".pid").write_text(f"{self._process.pid}\n")
@@ -54,7 +66,7 @@ class Gateway:
 
     def _exchange(self, method: str, path: str, body: bytes = b"") -> tuple[int, bytes, str]:
         """Returns the status, the body and the certificate header. Status 0 is no response."""
-        connection = http.client.HTTPConnection("127.0.0.1", self._port, HTTP_TIMEOUT_SECONDS)
+        connection = http.client.HTTPConnection("127.0.0.1", self.port, HTTP_TIMEOUT_SECONDS)
         try:
             connection.request(method, path, body, {"Content-Type": "application/json"})
             response = connection.getresponse()

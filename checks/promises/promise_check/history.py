@@ -24,7 +24,9 @@ RESTORE_POSTS = ("lost_post", "replacement_post", "restored_post")
 SWITCHOVER_POSTS = ("switchover_post", "contested_post", "stale_post")
 # Of an app with a grant, during its revocation, and after it.
 REVOCATION_POSTS = ("granted_post", "interrupted_post", "revoked_post", "revoked_blob")
-UNIQUE_POSTS = (*SWITCHOVER_POSTS, *REVOCATION_POSTS)
+# With an app's latest key, during the next delegation, and with the key that it has ended.
+DELEGATION_POSTS = ("delegated_post", "handover_post", "ended_key_post")
+UNIQUE_POSTS = (*SWITCHOVER_POSTS, *REVOCATION_POSTS, *DELEGATION_POSTS)
 BLOB_READS = ("get_block", "get_blob", "get_by_certificate", "replay_block")
 StateKey = tuple[str, int]
 # How far the clocks of the recording hosts and of the fault log may differ.
@@ -97,7 +99,7 @@ class History:
             self.malformed.append(Violation(str(error), call))
             return
         self.certificates[call.artifact] = certificate
-        self.certificate_calls[certificate] = call
+        self.certificate_calls.setdefault(certificate, call)
         blob_id = certificate.blob_id
         self.blob_calls.setdefault(blob_id, call)
         expiry_ms = certificate.timestamp_ms + self.retention_ms

@@ -135,7 +135,9 @@ def check_retrieval(history: History) -> Iterator[Violation]:
     injected_faults = [fault for fault in history.faults if fault.kind != LOST_MACHINE_KIND]
     faults_end_ms = max((fault.end_ms for fault in injected_faults), default=0)
     run_end_ms = max([faults_end_ms, *(write.end_ms for write in history.writes)])
-    other_posts = history.get_calls("overload_state", "switchover_post", "granted_post")
+    other_posts = history.get_calls(
+        "overload_state", "switchover_post", "granted_post", "delegated_post"
+    )
     for write in *history.writes, *filter(history.get_certificate, other_posts):
         blob_id = history.certificates[write.artifact].blob_id
         if last_read_ms[blob_id] < write.end_ms:

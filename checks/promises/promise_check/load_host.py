@@ -1,17 +1,20 @@
 """The recorders that post as honest apps, and read their blocks back."""
 
 import re
+import shutil
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
+from .delegation import DelegatingApp
 from .failover import FailoverApp
+from .follower import Follower
 from .gateway import Gateway
 from .observer import Observer
 from .overload import OverloadApp
 from .reader import Reader
-from .records import CallLog, sleep_until
+from .records import ALL_APPS_STREAM, EVENT_LIMIT_MS, CallLog, sleep_until
 from .relay import Relay
 from .revocation import RevokedApp
 from .settings import MAX_THREAD_COUNT, SMALL_BLOCK_SIZE, Settings, wait_for_tasks
@@ -20,6 +23,13 @@ from .writer import PERIOD_MS, Writer
 
 TWO_STEP_APP_INTERVAL = 10
 PIPELINE_WINDOW_SIZE = 8
+# Of the honest apps, and of those that attack their own chains.
+FOLLOWED_APP_COUNT = 10
+CHOSEN_APPS_CONNECTION_MS = range(2_000, 30_000)
+# Each new connection repeats a minute of all apps' states.
+ALL_APPS_CONNECTION_MS = range(20_000, 100_000)
+# Longer than a vote window, so no state is dated before the stream's start.
+ALL_APPS_MARGIN_MS = 120_000
 
 
 class LoadHost:
@@ -29,13 +39,22 @@ class LoadHost:
         self._settings, self._gateways, self._next_port = settings, gateways, settings.port
         self._log = CallLog(settings.work_directory / "calls.jsonl", client)
         self._pool = ThreadPoolExecutor(MAX_THREAD_COUNT)
-        gateway = self._start_gateway("reader", settings.network_file, "--max-buffered=4GiB")
-        self._reader = Reader(gateway, settings.retention_ms)
+        self._read_gateway = self._start_gateway(
+            "reader", settings.network_file, "--max-buffered=4GiB"
+        )
+        self._reader = Reader(self._read_gateway, settings.retention_ms)
 
-    def _start_gateway(self, name: str, network_file: Path, *options: str) -> Gateway:
-        command = [self._settings.certda, "gateway", f"--network={network_file}", "--json"]
+    def _start_gateway(
+        self,
+        name: str,
+        network_file: Path,
+        *options: str,
+        prepare_start: Callable[[], None] | None = None,
+    ) -> Gateway:
         directory = self._settings.work_directory
-        gateway = Gateway(name, [*command, *options], self._next_port, directory, self._log)
+        command = [self._settings.certda, "gateway", f"--network={network_file}", "--json"]
+        command += [f"--state-dir={directory}/{name}-state", *options]
+        gateway = Gateway(name, command, self._next_port, directory, self._log, prepare_start)
         self._gateways.callback(gateway.stop_process)
         self._next_port += 1
         return gateway
@@ -63,6 +82,8 @@ class LoadHost:
         pipelining.window_size, pipelining.reads_own_head = PIPELINE_WINDOW_SIZE, True
         pipelining.is_two_step = host_index % 2 == 1
         writes = [self._pool.submit(writer.post_blocks) for writer in (*writers, pipelining)]
+        followers = self._create_followers(host_index, gateway)
+        streams = [self._pool.submit(follower.follow_events) for follower in followers]
         sleep_until(settings.start_ms)
         samples = [
             self._pool.submit(self._reader.sample_apps, app_ids, settings.end_ms)
@@ -70,12 +91,34 @@ class LoadHost:
         ]
         wait_for_tasks(writes)
         self._reader.read_all_unexpired()
-        wait_for_tasks(samples)
+        wait_for_tasks(samples + streams)
+
+    def _create_followers(self, host_index: int, write_gateway: Gateway) -> Iterator[Follower]:
+        """They alternate between the host's two gateways. Only host 0 follows all apps."""
+        settings, apps = self._settings, self._settings.apps
+        app_ids = settings.read_app_ids(
+            *(
+                indexes[host_index :: settings.host_count][:FOLLOWED_APP_COUNT]
+                for indexes in (apps.honest[::-1], apps.pipelining, apps.chain_attack)
+            ),
+            apps.restored,
+        )
+        query = "&".join(f"app_id={app_id}:0" for app_id in app_ids)
+        gateways = self._read_gateway, write_gateway
+        # A missing event of the last write exceeds its limit too.
+        end_ms = settings.end_ms + 2 * EVENT_LIMIT_MS
+        yield Follower("chosen_apps", query, gateways, CHOSEN_APPS_CONNECTION_MS, self._log, end_ms)
+        if host_index == 0:
+            query = f"since={settings.start_ms - ALL_APPS_MARGIN_MS}"
+            yield Follower(
+                ALL_APPS_STREAM, query, gateways, ALL_APPS_CONNECTION_MS, self._log, end_ms
+            )
 
     def record_app_faults(self) -> None:
-        """Runs the apps that lose or change their gateway, exceed their quota or are revoked."""
+        """Runs the apps that change their gateway or key, exceed their quota or are revoked."""
         apps = [self._create_failover_app(), *self._create_overload_apps()]
         apps += [self._create_switchover_app(), self._create_revoked_app()]
+        apps.append(self._create_delegating_app())
         wait_for_tasks([self._pool.submit(app) for app in apps])
         sleep_until(self._settings.end_ms)
         self._reader.read_all_unexpired()
@@ -102,18 +145,33 @@ class LoadHost:
         grant_file = settings.work_directory / "grant.toml"
         return RevokedApp(writer, admin, key_file, grant_file).post_blocks
 
+    def _create_delegating_app(self) -> Callable[[], None]:
+        settings, index = self._settings, self._settings.apps.delegating[0]
+        app_directory, directory = (
+            settings.get_app_directory(index),
+            settings.work_directory / "writer",
+        )
+        shutil.copytree(app_directory, directory)
+        gateway = self._start_gateway("delegating", settings.network_file, f"--app-dir={directory}")
+        writer = self._create_writer(gateway, index, SMALL_BLOCK_SIZE)
+        owner = Observer([settings.certda, *settings.options], self._log)
+        return DelegatingApp(writer, owner, app_directory, directory).post_blocks
+
     def _start_relayed_gateway(self, name: str, app_index: int) -> tuple[Gateway, Relay]:
         settings = self._settings
-        relay, text = Relay(settings.network.addresses), settings.network_file.read_text()
-        # Addresses are not part of the network id.
-        relay_addresses = iter(relay.addresses)
-        text = re.sub(
-            r'(?m)^address = ".*"', lambda _: f'address = "{next(relay_addresses)}"', text
-        )
+        relay = Relay(settings.network.addresses)
         network_file = settings.work_directory / f"{name}-network.toml"
-        network_file.write_text(text)
+
+        def write_network_file() -> None:
+            """A file's addresses override only those of its own amendments, so it is the latest."""
+            addresses, text = iter(relay.addresses), settings.latest_network_file.read_text()
+            text = re.sub(r'(?m)^address = ".*"', lambda _: f'address = "{next(addresses)}"', text)
+            network_file.write_text(text)
+
         option = f"--app-dir={settings.get_app_directory(app_index)}"
-        return self._start_gateway(name, network_file, option), relay
+        return self._start_gateway(
+            name, network_file, option, prepare_start=write_network_file
+        ), relay
 
     def _create_overload_apps(self) -> Iterator[Callable[[], None]]:
         """Each overload has one app in each flow."""

@@ -5,8 +5,8 @@ import tomllib
 from dataclasses import dataclass
 from typing import Self
 
-UNITS = {"ms": 1, "s": 1000, "m": 60_000, "h": 3_600_000, "days": 86_400_000}
-UNITS |= {"B": 1, "KiB": 2**10, "MiB": 2**20, "GiB": 2**30}
+UNITS = {"ms": 1, "s": 1000, "m": 60_000, "h": 3_600_000}
+UNITS |= {"day": 86_400_000, "days": 86_400_000, "B": 1, "KiB": 2**10, "MiB": 2**20, "GiB": 2**30}
 
 
 def parse_quantity(value: str | int) -> int:
@@ -29,6 +29,8 @@ class Network:
     identity_keys: tuple[bytes, ...]
     vote_keys: tuple[bytes, ...]
     addresses: tuple[str, ...]
+    # Certified, from epoch 1 on. The keys and parameters above are those of epoch 0.
+    amendments: tuple[bytes, ...] = ()
 
     @classmethod
     def parse_toml(cls, text: str) -> Self:
@@ -43,6 +45,7 @@ class Network:
             tuple(bytes.fromhex(validator["identity_key"]) for validator in validators),
             tuple(bytes.fromhex(validator["vote_key"]) for validator in validators),
             tuple(validator["address"] for validator in validators),
+            tuple(map(bytes.fromhex, document.get("amendments", []))),
         )
 
     @property

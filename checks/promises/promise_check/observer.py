@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from .records import REPLAY_BLOCK_COUNT, Call, CallLog, get_time_ms, hash_content
+from .writer import RETRY_DELAY_SECONDS
 
 EXIT_OUTCOMES = {0: "ok", 3: "unavailable", 4: "not_found", 5: "invalid_encoding"}
 STATE_LETTERS = {"ready": "R", "repairing": "r", "catching_up": "c"}
@@ -39,6 +40,17 @@ class Observer:
         if call.outcome == "not_found" and "not found" not in result.stderr:
             call.outcome = "expired"
         return result.stdout
+
+    def retry_command(self, template: Call, end_ms: int, *arguments: str) -> str | None:
+        """Logs each attempt. Returns the output, or `None` without a success by `end_ms`."""
+        while get_time_ms() <= end_ms:
+            call = replace(template)
+            output = self.run_command(call, *arguments)
+            self.log.append_call(call)
+            if call.outcome == "ok":
+                return output
+            time.sleep(RETRY_DELAY_SECONDS)
+        return None
 
     def poll_states(self, end_ms: int) -> None:
         """Logs one letter for each validator, with `-` for an unreachable one.

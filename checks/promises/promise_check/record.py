@@ -5,6 +5,7 @@ new, from `certda network generate` or `certda localnet up`.
 """
 
 import argparse
+import shutil
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -20,7 +21,9 @@ def main() -> None:
     role.add_argument("--host-index", type=int, help="post and read as this load host")
     role.add_argument("--auditor", action="store_true", help="audit, and run the dishonest apps")
     role.add_argument(
-        "--app-faults", action="store_true", help="change gateways, revoke, and exceed quotas"
+        "--app-faults",
+        action="store_true",
+        help="change gateways, revoke, delegate, and exceed quotas",
     )
     parser.add_argument("--network-directory", type=Path, required=True)
     parser.add_argument("--work-directory", type=Path, required=True, help="must not exist")
@@ -47,7 +50,7 @@ def main() -> None:
     parser.add_argument("--overload-duration-seconds", type=int, default=60)
     parser.add_argument("--host-count", type=int, default=1, help="load hosts")
     parser.add_argument("--block-size", type=int, default=512 * 1024)
-    parser.add_argument("--port", type=int, default=3100, help="the first of seven loopback ports")
+    parser.add_argument("--port", type=int, default=3100, help="the first of eight loopback ports")
     parser.add_argument("--start-ms", type=int, required=True, help="Unix time of the first write")
     parser.add_argument("--duration-seconds", type=int, required=True)
     parser.add_argument(
@@ -58,6 +61,7 @@ def main() -> None:
     has_app_faults = options.pop("app_faults")
     settings = Settings(**options)
     settings.work_directory.mkdir(parents=True)
+    shutil.copy(settings.latest_network_file, settings.network_file)
     with ExitStack() as gateways:
         if is_auditor:
             AuditorHost(settings).record_audits()

@@ -21,6 +21,9 @@ ABANDONING_BEHAVIORS = ("abandon-on-one", "abandon-below-k", "abandon-on-k")
 RIVAL_BEHAVIORS = frozenset({"equivocation", "forked-chains"})
 PUBLICATION_LIMIT_MS = 60_000
 RECOVERY_LIMIT_MS = 240_000
+# From the acknowledgement of a state to its event.
+EVENT_LIMIT_MS = 10_000
+ALL_APPS_STREAM = "all_apps"
 # A request over loopback has reached its gateway this long after its start.
 ARRIVAL_MARGIN_MS = 500
 
@@ -36,6 +39,7 @@ class Call:
 
     operation: str
     client: str = ""
+    stream: str = ""
     app_id: str = ""
     sequence: int = -1
     blob_id: str = ""

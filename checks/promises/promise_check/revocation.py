@@ -9,7 +9,7 @@ from pathlib import Path
 
 from .observer import Observer
 from .records import Call, get_time_ms, sleep_until
-from .writer import DRAIN_TIMEOUT_MS, PERIOD_MS, RETRY_DELAY_SECONDS, Writer
+from .writer import DRAIN_TIMEOUT_MS, PERIOD_MS, Writer
 
 BLOCKS_BETWEEN_REVOCATIONS = 5
 # Whether writes are in flight, and the duration. Such a write's state may be pending until the
@@ -94,11 +94,8 @@ class RevokedApp:
         return is_published
 
     def _retry_command(self, operation: str, *arguments: str) -> bool:
-        while get_time_ms() <= self.writer.end_ms + DRAIN_TIMEOUT_MS:
-            call = Call(operation, app_id=self.writer.app_id)
-            self.admin.run_command(call, *arguments)
-            self.admin.log.append_call(call)
-            if call.outcome == "ok":
-                return True
-            time.sleep(RETRY_DELAY_SECONDS)
-        return False
+        call, end_ms = (
+            Call(operation, app_id=self.writer.app_id),
+            self.writer.end_ms + DRAIN_TIMEOUT_MS,
+        )
+        return self.admin.retry_command(call, end_ms, *arguments) is not None

@@ -28,6 +28,7 @@ class AppIndexes:
     restored: range
     overloading: range
     switchover: range
+    delegating: range
     revoked: range
 
 
@@ -37,7 +38,7 @@ def assign_apps(
     """The network needs `revoked.stop` apps."""
     counts = [app_count, dishonest_count, large_blob_count, host_count]
     counts += [dishonest_count // DISHONEST_APPS_PER_CHAIN_ATTACK, ABANDONING_APP_COUNT]
-    counts += [1, 2 * overloads, 1, 1]
+    counts += [1, 2 * overloads, 1, 1, 1]
     bounds = itertools.pairwise(itertools.accumulate(counts, initial=0))
     return AppIndexes(*itertools.starmap(range, bounds))
 
@@ -63,9 +64,12 @@ class Settings:
     overload_duration_seconds: int
 
     def __post_init__(self) -> None:
-        self.network_file = self.network_directory / "network.toml"
-        self.options = ["--network", str(self.network_file), "--json"]
-        self.network = Network.parse_toml(self.network_file.read_text())
+        self.latest_network_file = self.network_directory / "network.toml"
+        # A copy from the start of the run, so that the clients must follow amendments themselves.
+        self.network_file = self.work_directory / "network.toml"
+        state_option = f"--state-dir={self.work_directory}/state"
+        self.options = [f"--network={self.network_file}", state_option, "--json"]
+        self.network = Network.parse_toml(self.latest_network_file.read_text())
         self.retention_ms = self.network.get_retention_ms()
         self.end_ms = self.start_ms + self.duration_seconds * 1000
         self.apps = assign_apps(

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 from .app_faults import measure_goodput
 from .coverage import count_workloads
+from .events import measure_event_delays
 from .faults import DISK_LOSS_KINDS
 from .history import BLOB_READS, History
 from .holders import count_holders
@@ -91,6 +92,7 @@ def summarize_history(history: History) -> dict[str, object]:
         "honest_app_count": len(history.honest_apps),
         "certified_block_count": len(history.writes),
         "certificate_count": len(history.certificate_calls),
+        "certificate_counts_by_epoch": Counter(item.epoch for item in history.certificate_calls),
         "proof_count": len(history.proofs),
         "invalid_blob_count": len(invalid_ids),
         "blobs_with_several_readers": sum(len(clients) > 1 for clients in readers.values()),
@@ -116,6 +118,9 @@ def summarize_history(history: History) -> dict[str, object]:
                 for read in history.get_calls("get_block", "get_blob")
                 if read.outcome == "ok"
             ]
+        ),
+        "event_delay_ms": compute_percentiles(
+            [delay_ms for _, _, delay_ms in measure_event_delays(history)]
         ),
         "peak_resident_mib": compute_percentiles(measure_peak_memory(history)),
         "faults": summarize_faults(history),

@@ -9,7 +9,7 @@ import subprocess
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from .records import Call, CallLog, get_time_ms
 
@@ -22,6 +22,8 @@ HEARTBEAT_REQUEST_ID = 2**64 - 1
 MESSAGE_PREFIX = struct.pack("<BI", 3, 1)
 FRAGMENT_PREFIX = MESSAGE_PREFIX + b"\0"
 INVALID_ENCODING_PREFIX = MESSAGE_PREFIX + b"\1"
+# `Refused`, `WrongEpoch`. The request's epoch and the validator's follow, as `u32`.
+WRONG_EPOCH_PREFIX = bytes([1, 26])
 # In a certificate, after the subject's kind, the app id and the invalid blob's id.
 PROOF_BLOB_ID_RANGE = slice(65, 97)
 MAX_RESPONSE_BYTES = 2**24
@@ -37,8 +39,8 @@ def verify_openssl_version(openssl: str) -> None:
         raise ValueError(f"{openssl} lacks {RAW_PUBLIC_KEY_OPTION}: expected OpenSSL 3.2 or later")
 
 
-def encode_read_header(request_id: int, payload_bytes: int) -> bytes:
-    return REQUEST_HEADER.pack(payload_bytes, request_id, 0, READ_CLASS, 0, 0)
+def encode_read_header(request_id: int, payload_bytes: int, epoch: int) -> bytes:
+    return REQUEST_HEADER.pack(payload_bytes, request_id, 0, READ_CLASS, 0, epoch)
 
 
 @dataclass
@@ -47,6 +49,8 @@ class FragmentClient:
     network_id: str
     addresses: Sequence[str]
     log: CallLog
+    # By address, the epoch that its validator has stated last.
+    _epochs: dict[str, int] = field(default_factory=dict)
 
     def record_fragments(self, operation: str, blob_ids: list[str]) -> None:
         """Asks every validator for each blob, and then for each proof that a response names.
@@ -72,7 +76,9 @@ class FragmentClient:
         start_ms, address = get_time_ms(), self.addresses[template.validator_index]
         payloads: dict[int, bytes] = {}
         for offset in range(0, len(blob_ids), MAX_REQUEST_COUNT):
-            responses = self._send_requests(address, blob_ids[offset : offset + MAX_REQUEST_COUNT])
+            responses = self._request_fragments(
+                address, blob_ids[offset : offset + MAX_REQUEST_COUNT]
+            )
             payloads |= {offset + index: payload for index, payload in responses.items()}
         for request_id, blob_id in enumerate(blob_ids):
             call = replace(template, blob_id=blob_id, start_ms=start_ms)
@@ -80,6 +86,15 @@ class FragmentClient:
             call.outcome = "ok" if call.detail else "connection_error"
             self.log.append_call(call)
         return list(payloads.values())
+
+    def _request_fragments(self, address: str, blob_ids: list[str]) -> dict[int, bytes]:
+        """Repeats the requests once, in the validator's epoch, if it refuses the last known one."""
+        payloads = self._send_requests(address, blob_ids)
+        for payload in payloads.values():
+            if payload.startswith(WRONG_EPOCH_PREFIX):
+                self._epochs[address] = int.from_bytes(payload[-4:], "little")
+                return self._send_requests(address, blob_ids)
+        return payloads
 
     def _send_requests(self, address: str, blob_ids: list[str]) -> dict[int, bytes]:
         """Returns the payloads that arrive before the timeout, by their index in `blob_ids`."""
@@ -96,7 +111,8 @@ class FragmentClient:
             assert process.stdin and process.stdout
             for request_id, blob_id in enumerate(blob_ids):
                 request = MESSAGE_PREFIX + bytes.fromhex(blob_id)
-                process.stdin.write(encode_read_header(request_id, len(request)) + request)
+                header = encode_read_header(request_id, len(request), self._epochs.get(address, 0))
+                process.stdin.write(header + request)
             # Closing the input would end `s_client` before the responses arrive.
             process.stdin.flush()
             while len(payloads) < len(blob_ids):

@@ -1,4 +1,4 @@
-"""Checks of switchovers between running gateways, and of revocations.
+"""Checks of switchovers between running gateways, of revocations, and of delegations.
 
 Each block of these apps has its own state root, so a certified root identifies its requests.
 """
@@ -6,6 +6,7 @@ Each block of these apps has its own state root, so a certified root identifies 
 from collections import defaultdict
 from collections.abc import Iterator
 
+from .faults import UNBOUNDED_MS
 from .history import BLOB_READS, SWITCHOVER_POSTS, UNIQUE_POSTS, History, Violation
 from .liveness import WRITE_LIMIT_MS
 from .records import ARRIVAL_MARGIN_MS, RETRYABLE_OUTCOMES, Call
@@ -27,13 +28,23 @@ EXPECTED_OUTCOMES = {
     "revoked_blob": {"revoked"},
     "revoke": {"ok"},
     "grant": {"ok"},
+    "delegated_post": {"ok"},
+    "handover_post": {"ok", "key_replaced"},
+    "ended_key_post": {"key_replaced"},
+    "delegate": {"ok"},
+    "inherit": {"ok"},
 }
 # docs/gateway.md lets a takeover from before a request's arrival preempt it from this age on.
 EARLIER_TAKEOVER_AGE_MS = 1_000
 # A block may wait this long for the retry of a preempted earlier one.
 GATEWAY_TIMEOUT_MS = 30_000
 # The operations that their app repeats until they succeed.
-RETRIED_OPERATIONS = ("switchover_post", "synchronize", "granted_post", "revoke", "grant")
+RETRIED_OPERATIONS = (
+    "switchover_post",
+    "synchronize",
+    *("granted_post", "revoke", "grant"),
+    *("delegated_post", "delegate", "inherit"),
+)
 
 
 def is_certified(history: History, post: Call) -> bool:
@@ -129,3 +140,18 @@ def check_revocations(history: History) -> Iterator[Violation]:
             yield Violation(
                 f"certified, although posted after the revocation at {revoked_ms}", post
             )
+
+
+def check_delegations(history: History) -> Iterator[Violation]:
+    """No write of a key succeeds after the next delegation, or gets a state after `synchronize`."""
+    for post in history.get_calls("ended_key_post"):
+        if post.artifact or is_certified(history, post):
+            yield Violation("certified, although its key had ended", post)
+    installations_ms = [call.end_ms for call in history.get_calls("inherit")]
+    for delegation in history.get_calls("delegate"):
+        later_times_ms = (time_ms for time_ms in installations_ms if time_ms >= delegation.end_ms)
+        end_ms = min(later_times_ms, default=UNBOUNDED_MS)
+        for post in history.get_calls("handover_post"):
+            is_key_ended = delegation.outcome == "ok" and delegation.end_ms < post.start_ms < end_ms
+            if is_key_ended and post.artifact:
+                yield Violation(f"succeeded after the delegation at {delegation.end_ms}", post)

@@ -6,8 +6,9 @@ from collections.abc import Callable, Iterator
 
 from py_arkworks_bls12381 import G1Point, G2Point, Scalar
 
-from promise_check.artifacts import VOTE_TAG, Verifier, hash_value
+from promise_check.artifacts import Verifier
 from promise_check.codec import Codec
+from promise_check.encoding import VOTE_TAG, hash_value
 from promise_check.faults import Fault
 from promise_check.history import History, Violation
 from promise_check.network import Network
@@ -53,12 +54,22 @@ def build_subject(sequence: int) -> bytes:
     return prefix + bytes.fromhex(blob_id + generate_state_root(APP_ID, sequence))
 
 
-def sign_subject(subject: bytes, timestamp_ms: int, signers: int = 0b0111) -> str:
-    secret_key = sum(key for index, key in enumerate(SECRET_KEYS) if signers >> index & 1)
-    message = VERIFIER.encode_message("certda/v1/vote", subject, timestamp_ms)
+def sign_subject(
+    subject: bytes,
+    timestamp_ms: int,
+    signers: int = 0b0111,
+    epoch: int = 0,
+    keys: tuple[int, ...] = SECRET_KEYS,
+) -> str:
+    secret_key = sum(key for index, key in enumerate(keys) if signers >> index & 1)
+    message = VERIFIER.encode_message("certda/v1/vote", subject, timestamp_ms, epoch)
     signature = G1Point.hash_to_curve(message, VOTE_TAG) * Scalar(secret_key)
-    body = subject + struct.pack("<QIB", timestamp_ms, 1, signers) + signature.to_compressed_bytes()
-    return (b"certda\1" + VERIFIER.network_id + b"\0" + body).hex()
+    body = (
+        subject
+        + struct.pack("<QHHB", timestamp_ms, 1, epoch, signers)
+        + signature.to_compressed_bytes()
+    )
+    return (b"certda" + bytes([2 if epoch else 1]) + VERIFIER.network_id + b"\0" + body).hex()
 
 
 def build_calls() -> dict[str, Call]:

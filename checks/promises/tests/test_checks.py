@@ -12,7 +12,13 @@ from promise_check.history import History
 from promise_check.pending import MIN_AUDIT_WAIT_MS
 from promise_check.records import PUBLICATION_LIMIT_MS, RECOVERY_LIMIT_MS, Call
 
-from . import test_app_faults, test_range_proofs, test_writer_changes
+from . import (
+    test_app_faults,
+    test_epochs,
+    test_events,
+    test_range_proofs,
+    test_writer_changes,
+)
 from .builders import (
     APP_ID,
     AUDIT_SUMMARY,
@@ -309,7 +315,7 @@ def test_accepts_record(check: Check, changes: dict[str, Call], faults: list[Fau
 
 def test_every_check_has_a_violating_case() -> None:
     checks = {case[0] for case in VIOLATING_CASES}
-    for module in test_app_faults, test_range_proofs, test_writer_changes:
+    for module in test_app_faults, test_epochs, test_events, test_range_proofs, test_writer_changes:
         checks |= {case[0] for case in module.VIOLATING_CASES}
     assert checks == set(CHECKS)
 

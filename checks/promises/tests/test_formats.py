@@ -8,6 +8,7 @@ from typing import Any
 import pytest
 from blake3 import blake3
 
+from promise_check.amendments import apply_amendment
 from promise_check.artifacts import Verifier
 from promise_check.codec import Codec
 from promise_check.network import Network
@@ -17,18 +18,22 @@ VECTORS_DIRECTORY = Path(__file__).parents[3] / "tests" / "vectors"
 CERTIFICATE_VECTORS = json.loads((VECTORS_DIRECTORY / "certificates.json").read_text())
 CODEC_VECTORS = json.loads((VECTORS_DIRECTORY / "codec.json").read_text())
 VERIFIER = Verifier(Network.parse_toml(CERTIFICATE_VECTORS["network_toml"]))
+AMENDMENT_VECTORS = json.loads((VECTORS_DIRECTORY / "amendments.json").read_text())
+AMENDED_VERIFIER = Verifier(Network.parse_toml(AMENDMENT_VECTORS["network_toml"]))
+
+
+def is_certificate_valid(verifier: Verifier, artifact: str) -> bool:
+    try:
+        return not verifier.find_invalid_signatures([verifier.parse_certificate(artifact)])
+    except ValueError:
+        return False
 
 
 @pytest.mark.parametrize(
     "vector", CERTIFICATE_VECTORS["certificates"] + CERTIFICATE_VECTORS["invalid_files"]
 )
 def test_certificate_verdict(vector: dict[str, Any]) -> None:
-    try:
-        certificate = VERIFIER.parse_certificate(vector["artifact"])
-        is_valid = not VERIFIER.find_invalid_signatures([certificate])
-    except ValueError:
-        is_valid = False
-    assert is_valid == (vector["expected"] == "valid")
+    assert is_certificate_valid(VERIFIER, vector["artifact"]) == (vector["expected"] == "valid")
 
 
 @pytest.mark.parametrize("vector", CERTIFICATE_VECTORS["equivocation_proofs"])
@@ -53,7 +58,7 @@ def test_request_header() -> None:
         next(entry["bytes"] for entry in vectors[section] if entry["variant"] == "GetFragments")
         for section in ("Request", "request_headers")
     )
-    assert encode_read_header(0x0102030405060708, len(request) // 2).hex() == header
+    assert encode_read_header(0x0102030405060708, len(request) // 2, 0).hex() == header
 
 
 @pytest.mark.parametrize("vector", CODEC_VECTORS["invalid"])
@@ -62,3 +67,22 @@ def test_invalid_encoding_proof(vector: dict[str, Any]) -> None:
     assert codec.verify_proof(proof) == vector["blob_id"]
     with pytest.raises(ValueError, match="does not belong"):
         codec.verify_proof(proof[:-1] + bytes([proof[-1] ^ 1]))
+
+
+@pytest.mark.parametrize("vector", AMENDMENT_VECTORS["amendments"], ids=lambda item: item["name"])
+def test_amendment_verdict(vector: dict[str, Any]) -> None:
+    # The checker reads only network files, in which no amendment is repeated.
+    previous = AMENDED_VERIFIER.committees[0 if vector["name"] == "known" else 1]
+    try:
+        apply_amendment(previous, AMENDED_VERIFIER.network_id, bytes.fromhex(vector["bytes"]))
+        is_valid = True
+    except ValueError:
+        is_valid = False
+    assert is_valid == (vector["expected"] == "valid")
+
+
+@pytest.mark.parametrize("vector", AMENDMENT_VECTORS["certificates"])
+def test_certificate_verdict_after_an_amendment(vector: dict[str, Any]) -> None:
+    assert is_certificate_valid(AMENDED_VERIFIER, vector["artifact"]) == (
+        vector["expected"] == "valid"
+    )

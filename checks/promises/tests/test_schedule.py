@@ -22,7 +22,7 @@ def is_step_active(step: Step, seconds: int) -> bool:
     duration_seconds = step.duration_seconds
     if step.kind == "byzantine":
         duration_seconds = SCHEDULE.duration_seconds
-    elif step.kind in ("wiped_disk", "restored_backup", "replaced_machine"):
+    elif step.kind in ("wiped_disk", "restored_backup", "replaced_machine", "replaced_operator"):
         duration_seconds += ABSTENTION_SECONDS
     return step.start_seconds <= seconds < step.start_seconds + duration_seconds
 

@@ -1,4 +1,4 @@
-"""The checks of switchovers and revocations pass a correct record, and each rule can fail."""
+"""The checks of switchovers, revocations and delegations pass a correct record, and can fail."""
 
 from dataclasses import replace
 from typing import Any
@@ -9,6 +9,7 @@ from promise_check import liveness, safety
 from promise_check.history import History
 from promise_check.records import ARRIVAL_MARGIN_MS, Call
 from promise_check.writer_changes import (
+    check_delegations,
     check_post_outcomes,
     check_preconditions,
     check_revocations,
@@ -55,6 +56,9 @@ SLOW_PREEMPTED = build_failure(FIRST, "switchover_post", "preempted", start_ms=F
 REVOKE = build_call("revoke", SECOND.end_ms)
 GRANT = build_call("grant", THIRD.end_ms + 1)
 REFUSED = build_failure(THIRD, "revoked_post", "revoked", state_root=OTHER_ROOT)
+DELEGATION = build_call("delegate", THIRD.start_ms - 100)
+HANDOVER = replace(THIRD, operation="handover_post")
+ENDED = build_failure(THIRD, "ended_key_post", "key_replaced")
 
 # Each has the expected part of its only message.
 VIOLATING_CASES: list[tuple[Check, list[Call], str]] = [
@@ -123,6 +127,17 @@ VIOLATING_CASES: list[tuple[Check, list[Call], str]] = [
         [REVOKE, replace(REFUSED, state_root=THIRD.state_root), GRANT, READS[2]],
         "certified, although",
     ),
+    (check_delegations, [DELEGATION, HANDOVER], "succeeded"),
+    (check_delegations, [ENDED, READS[2]], "its key had ended"),
+    (check_delegations, [replace(THIRD, operation="ended_key_post")], "its key had ended"),
+    (check_post_outcomes, [replace(ENDED, outcome="conflict")], "one of"),
+    (
+        check_post_outcomes,
+        [replace(ENDED, operation="delegated_post"), replace(THIRD, operation="delegated_post")],
+        "one of",
+    ),
+    (check_post_outcomes, [replace(DELEGATION, outcome="unavailable"), DELEGATION], "one of"),
+    (liveness.check_retrieval, [replace(FIRST, operation="delegated_post")], "never read back"),
     (liveness.check_retrieval, [FIRST], "never read back"),
     (liveness.check_retrieval, [replace(FIRST, operation="granted_post")], "never read back"),
     (safety.check_one_result, [FIRST, replace(READS[0], content_hash="00")], "verdicts"),
@@ -136,6 +151,10 @@ PERMITTED_CASES: list[list[Call]] = [
     [*UNACKNOWLEDGED, build_call("synchronize", THIRD.start_ms + 499, sequence=2)],
     [FIRST, SECOND, REVOKE, REFUSED, GRANT, replace(THIRD, operation="granted_post")],
     [replace(THIRD, operation="interrupted_post"), build_call("revoke", THIRD.start_ms)],
+    [DELEGATION, ENDED, replace(ENDED, operation="handover_post")],
+    [replace(DELEGATION, end_ms=THIRD.end_ms), HANDOVER],
+    # The gateway has the next key by then.
+    [DELEGATION, build_call("inherit", THIRD.start_ms - 50), HANDOVER],
 ]
 
 
@@ -147,7 +166,13 @@ def test_reports_violation(check: Check, calls: list[Call], expected_text: str) 
 
 @pytest.mark.parametrize("calls", PERMITTED_CASES)
 def test_accepts_record(calls: list[Call]) -> None:
-    for check in check_post_outcomes, check_preconditions, check_synchronization, check_revocations:
+    for check in (
+        check_post_outcomes,
+        check_preconditions,
+        check_synchronization,
+        check_revocations,
+        check_delegations,
+    ):
         assert list_messages(check, calls) == []
 
 

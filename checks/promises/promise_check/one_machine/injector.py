@@ -13,10 +13,12 @@ from dataclasses import asdict
 from pathlib import Path
 
 from ..faults import RESTART_KINDS, Fault
+from ..operators import change_seat_keys
 from ..records import get_time_ms, sleep_until
 from .schedule import Step
 from .topology import (
     ABANDONING_HOST,
+    AUDITOR,
     HOSTS,
     LOAD_HOSTS,
     VALIDATORS,
@@ -45,8 +47,9 @@ class Injector:
     """`post_command` posts its standard input as an app that no recorder uses."""
 
     def __init__(
-        self, validators: list[Validator], run_directory: Path, post_command: list[str]
+        self, validators: list[Validator], run_directory: Path, certda: str, post_command: list[str]
     ) -> None:
+        self._certda = certda
         self._post_command = post_command
         self._validators = validators
         self._run_directory = run_directory
@@ -85,7 +88,7 @@ class Injector:
     def _log_fault(self, step: Step, *times_ms: int) -> None:
         """A restart ends at each validator's own launch, so its start-up counts as recovery."""
         start_ms, active_ms, undo_ms = times_ms
-        ends = [(list(step.hosts), get_time_ms())]
+        ends = [([] if step.kind == "rotated_key" else list(step.hosts), get_time_ms())]
         if step.kind in RESTART_KINDS:
             ends = [([host], self._validators[host].launch_ms) for host in step.hosts]
         with self._log_lock:
@@ -120,6 +123,10 @@ class Injector:
                 return self._crash_validators(step)
             case "replaced_machine":
                 return self._replace_machines(step)
+            case "replaced_operator":
+                return self._replace_operator(self._validators[hosts[0]])
+            case "rotated_key":
+                return self._rotate_key(self._validators[hosts[0]])
             case "wiped_disk" | "restored_backup" | "byzantine":
                 return self._restart_validators(step)
         raise ValueError(f"unknown fault kind {step.kind!r}")
@@ -157,6 +164,36 @@ class Injector:
             self._apply_action(step, Validator.wipe_disk)
             yield
         self._apply_action(step, Validator.start_process)
+
+    def _change_keys(self, seat: int, key_file: Path, operators: Sequence[Validator]) -> None:
+        """The operators of Byzantine validators do not approve."""
+        certda = self._certda, f"--state-dir={self._run_directory}/operator-state"
+        approvers = [
+            (get_host_command(validator.index, *certda), validator.configuration_file)
+            for validator in operators
+            if not validator.behavior
+        ]
+        network_option = f"--network={self._run_directory}/net/network.toml"
+        change_seat_keys(
+            get_host_command(AUDITOR, *certda, network_option), seat, key_file, approvers
+        )
+
+    @contextmanager
+    def _rotate_key(self, validator: Validator) -> Iterator[None]:
+        self._change_keys(validator.index, Path(f"{validator.key_file}.next"), self._validators)
+        yield
+
+    @contextmanager
+    def _replace_operator(self, validator: Validator) -> Iterator[None]:
+        """The successor has the same address, so it starts after its predecessor's exit."""
+        key_file = validator.key_file.with_name("successor.key")
+        others = [other for other in self._validators if other is not validator]
+        self._change_keys(validator.index, key_file, others)
+        validator.wait_for_retirement()
+        validator.wipe_disk()
+        key_file.replace(validator.key_file)
+        yield
+        validator.start_process()
 
     @contextmanager
     def _restart_validators(self, step: Step) -> Iterator[None]:

@@ -121,7 +121,7 @@ def record_run(arguments: argparse.Namespace, schedule: Schedule) -> None:
         f"--network={directory}/net/network.toml",
         f"--app-dir={directory}/net/apps/app-{recorded_app_count}",
     ]
-    injector = Injector(validators, directory, post_command)
+    injector = Injector(validators, directory, arguments.certda, post_command)
     pool = ThreadPoolExecutor(len(roles) + len(schedule.steps))
     tasks = [
         pool.submit(run_command, *get_host_command(host, *recorder, *role))

@@ -9,6 +9,7 @@ from pathlib import Path
 from ..records import get_time_ms
 from .topology import get_host_command, mount_tmpfs, run_command
 
+RETIREMENT_TIMEOUT_SECONDS = 30
 CONFIGURATION = """\
 network = "../../net/network.toml"
 key = "../../net/validators/{index}/validator.key"
@@ -25,7 +26,8 @@ class Validator:
         self.launch_ms = 0
         self._certda, self._testkit = certda, testkit
         self._directory = run_directory / "validators" / str(index)
-        self._configuration_file = self._directory / "validator.toml"
+        self.configuration_file = self._directory / "validator.toml"
+        self.key_file = run_directory / "net" / "validators" / str(index) / "validator.key"
         self._data_directory = self._directory / "disk" / "data"
         self._filler_file = self._directory / "disk" / "filler"
         self._backup_directory = self._directory / "backup" / "data"
@@ -34,14 +36,14 @@ class Validator:
         self._directory.mkdir(parents=True)
         mount_tmpfs(self._data_directory.parent, size_mib)
         mount_tmpfs(self._backup_directory.parent, size_mib)
-        self._configuration_file.write_text(CONFIGURATION.format(index=self.index))
-        run_command(self._certda, "validator", "--config", self._configuration_file, "--init")
+        self.configuration_file.write_text(CONFIGURATION.format(index=self.index))
+        run_command(self._certda, "validator", "--config", self.configuration_file, "--init")
 
     def start_process(self, *options: str) -> None:
         program = [self._certda, "validator"]
         if self.behavior:
             program = [self._testkit, "validator", f"--behavior={self.behavior}"]
-        command = get_host_command(self.index, *program, "--config", self._configuration_file)
+        command = get_host_command(self.index, *program, "--config", self.configuration_file)
         self.launch_ms = get_time_ms()
         with (self._directory / "validator.log").open("a") as log:
             self._process = subprocess.Popen([*command, *options], stdout=log, stderr=log)
@@ -54,6 +56,10 @@ class Validator:
         self._process.kill()
         if (exit_code := self._process.wait()) != -signal.SIGKILL:
             raise RuntimeError(f"validator {self.index} exited by itself with {exit_code}")
+
+    def wait_for_retirement(self) -> None:
+        if exit_code := self._process.wait(RETIREMENT_TIMEOUT_SECONDS):
+            raise RuntimeError(f"validator {self.index} lost its seat, and exited with {exit_code}")
 
     def wipe_disk(self) -> None:
         shutil.rmtree(self._data_directory)
