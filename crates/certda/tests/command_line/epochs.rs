@@ -54,7 +54,7 @@ fn verify_accepts_the_certificates_of_every_epoch_in_the_network_file() {
 }
 
 #[test]
-fn network_show_prints_the_latest_epoch_and_calldata_the_first() {
+fn network_show_and_calldata_print_the_latest_epoch() {
     let workspace = Workspace::new();
     let [first, _, third] = write_epochs(&workspace);
     let run =
@@ -64,8 +64,12 @@ fn network_show_prints_the_latest_epoch_and_calldata_the_first() {
         assert_eq!(shown["network_id"], json!(first.id()));
         assert_eq!(shown["epoch"], epoch);
         assert_eq!(shown["amendment_hash"], json!(hash));
+        assert_eq!(run(epoch, "calldata committee")["epoch"], epoch);
     }
-    assert_eq!(run(0, "calldata committee"), run(2, "calldata committee"));
+    assert_eq!(
+        run(0, "calldata committee"),
+        run(2, "calldata committee --epoch 0")
+    );
 }
 
 /// Appends an amendment that changes nothing to the file of a local network of 4 validators.
