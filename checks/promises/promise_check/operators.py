@@ -7,6 +7,7 @@ import tempfile
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -44,16 +45,18 @@ def change_seat_keys(
         def approve_draft(operator: tuple[Command, Path]) -> None:
             command, configuration_file = operator
             options = f"--hash={draft_hash}", f"--timeout={APPROVAL_TIMEOUT_MS}ms"
-            run_certda(
-                command, "network", "approve", draft_file, "--config", configuration_file, *options
-            )
+            # A validator refuses a draft that a quorum has just approved without it. Only the
+            # amendment's certificate shows whether the refusals mattered.
+            with suppress(subprocess.CalledProcessError):
+                arguments = draft_file, f"--config={configuration_file}", *options
+                run_certda(command, "network", "approve", *arguments)
 
         with ThreadPoolExecutor(CONCURRENT_APPROVAL_COUNT) as pool:
             list(pool.map(approve_draft, operators))
     deadline = time.monotonic() + CERTIFICATION_TIMEOUT_SECONDS
     while run_certda(certda, "network", "update")["amendment_hash"] != draft_hash:
         if time.monotonic() > deadline:
-            raise TimeoutError(f"amendment {draft_hash} is approved, and not certified")
+            raise TimeoutError(f"amendment {draft_hash} is not certified after all approvals")
         time.sleep(0.2)
 
 
