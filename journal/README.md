@@ -78,6 +78,7 @@ at its own time. [docs/](../docs) describes the present.
 | [usage-counters.md](usage-counters.md) | Counting each app's blobs and bytes |
 | [restore-detection.md](restore-detection.md) | Telling a restore from a change of metadata |
 | [several-disks.md](several-disks.md) | Segments in several directories |
+| [disk-review.md](disk-review.md) | An independent test of several disks, the rebuild, and lazy key proofs |
 | [many-apps.md](many-apps.md) | The memory and the gateway's work for 30,000 apps |
 | [relocation.md](relocation.md) | Disk space after a refill |
 | [rebuild.md](rebuild.md) | Rebuilding a lost disk: the roofline, and a share instead of pauses |

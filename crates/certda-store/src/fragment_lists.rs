@@ -1,6 +1,5 @@
 //! Reads the fragments of many blobs with one lookup each, and one read for those that are adjacent.
 
-use crate::log::segment::format_segment_name;
 use crate::log::{Location, SegmentId, frame::FrameHeader};
 use crate::{DiskFile, Store, StoreError};
 use certda_core::{BlobId, Fragment, Record};
@@ -51,7 +50,7 @@ impl Store {
 
     fn open_salted_segment(&self, segment_id: SegmentId) -> Option<(Box<dyn DiskFile>, u64)> {
         let salt = self.peek_index(|index| Some(index.segments.get(&segment_id)?.salt))?;
-        let file = self.disk.open_file(&format_segment_name(segment_id)).ok()?;
+        let file = self.files.open_segment(segment_id).ok()??;
         Some((file, salt))
     }
 }

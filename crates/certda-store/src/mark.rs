@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use certda_core::{Epoch, NetworkId, Timestamp, ValidatorIndex};
 use std::io;
 
-const MARK_FILE: &str = "format";
+pub(crate) const MARK_FILE: &str = "format";
 const TEMPORARY_MARK_FILE: &str = "format.tmp";
 const ANCHOR_PREFIX: &str = "anchor-";
 pub(crate) const RESTORE_REASON: &str = "the data directory was copied or restored from a backup";

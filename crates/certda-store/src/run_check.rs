@@ -6,7 +6,7 @@
 use crate::Store;
 use crate::directories::is_directory_readable;
 use crate::disk::{BLOCK_BYTES, DiskFile, to_usize};
-use crate::error::is_transient;
+use crate::error::{is_transient, make_transient};
 use crate::index::Index;
 use crate::log::frame::FrameHeader;
 use crate::log::scanner::{ScannedRange, Scanner};
@@ -53,6 +53,12 @@ impl Store {
         let segment_id = run.segment_id;
         let Some(file) = self.files.open_segment(segment_id)? else {
             self.check_segment_file(segment_id)?;
+            // If that check has found the file again, the frames are neither visited nor recorded as lost.
+            let find_run = |index: &Index| find_intact_run(index, segment_id, run.range.clone());
+            if !run.is_damaged && self.peek_index(find_run).is_some() {
+                let message = format!("cannot open {}", format_segment_name(segment_id));
+                return Err(make_transient(io::Error::other(message)));
+            }
             return Ok(run.range.end);
         };
         let bad_blocks = RefCell::new(BTreeSet::new());

@@ -1,7 +1,7 @@
 //! The store's life cycle and write path. Its other methods are in `reads`, `maintenance`, `relocation` and `scrub`.
 
 use crate::commit_marker::{CommitMarker, create_initial_marker};
-use crate::directories::{SegmentFiles, remove_temporary_files};
+use crate::directories::{SegmentFiles, check_marker_absent, remove_temporary_files};
 use crate::epoch_file::EpochFile;
 use crate::error::{is_corrupt_index, make_transient};
 use crate::log::writer::Log;
@@ -99,6 +99,7 @@ impl Store {
         network: &Network,
         owner: Owner,
     ) -> Result<OpenedStore, StoreError> {
+        check_marker_absent(&*disk)?;
         let mut mark = Mark::load(&*disk, owner)?;
         remove_scratch_files(&*disk)?;
         remove_temporary_files(&*disk)?;

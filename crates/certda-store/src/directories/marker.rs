@@ -5,7 +5,7 @@ use crate::envelope::{seal_value, unseal_value};
 use crate::error::allow_missing;
 use crate::index::Index;
 use crate::log::SegmentId;
-use crate::mark::{Mark, Owner};
+use crate::mark::{MARK_FILE, Mark, Owner};
 use crate::{Store, StoreError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use certda_core::{Network, ValidatorIndex};
@@ -91,20 +91,34 @@ impl Store {
         Ok(write_marker(disk, owner, None)?)
     }
 
-    /// Fails if `disk` has no format mark although one of its segment directories has been in use. That is
-    /// an empty mount point, unless the operator states that the disk was replaced.
+    /// Fails if `disk` has no format mark, unless all of its segment directories are marked and unused.
+    /// It is then an empty mount point, unless the operator states that the disk was replaced.
     pub fn check_data_directory(disk: &dyn Disk) -> Result<(), StoreError> {
+        check_marker_absent(disk)?;
+        if allow_missing(disk.open_file(MARK_FILE))?.is_some() {
+            return Ok(());
+        }
         for directory in disk.list_segment_directories() {
-            let marker = (directory.open_disk)().and_then(|disk| decode_marker(&*disk));
-            if let Ok((owner, Some(_))) = marker
-                && Mark::load(disk, owner).is_ok_and(|mark| !mark.was_stored())
-            {
-                return Err(StoreError::Failed(format!(
-                    "it has no format mark, but {} has been in use: mount its disk, or start once with --recover if that was replaced",
-                    directory.name
-                )));
-            }
+            let problem = match (directory.open_disk)().and_then(|disk| decode_marker(&*disk)) {
+                Ok((_, None)) => continue,
+                Ok(_) => "has been in use",
+                Err(_) => "is unavailable too",
+            };
+            return Err(StoreError::Failed(format!(
+                "it has no format mark, and {} {problem}: mount its disk, or start once with --recover if that was replaced",
+                directory.name
+            )));
         }
         Ok(())
+    }
+}
+
+/// No stamp would record a run on a segment directory, so the return to the data directory would be an undetected rollback.
+pub(crate) fn check_marker_absent(data_disk: &dyn Disk) -> Result<(), StoreError> {
+    match allow_missing(data_disk.open_file(MARKER_FILE))? {
+        None => Ok(()),
+        Some(_) => Err(StoreError::Failed(format!(
+            "it is a segment directory: check the mount points, or empty it, its `{MARKER_FILE}` file included"
+        ))),
     }
 }

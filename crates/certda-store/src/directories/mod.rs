@@ -11,7 +11,7 @@ mod check;
 mod marker;
 mod transfer;
 
-pub(crate) use marker::{LogStamp, is_directory_readable};
+pub(crate) use marker::{LogStamp, check_marker_absent, is_directory_readable};
 pub(crate) use transfer::remove_temporary_files;
 
 use crate::disk::{Disk, DiskFile, SegmentDirectory};

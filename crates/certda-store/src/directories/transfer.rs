@@ -61,10 +61,12 @@ fn format_temporary_name(directory_index: usize) -> String {
 
 /// Removes the unfinished copies of an earlier process.
 pub(crate) fn remove_temporary_files(disk: &dyn Disk) -> io::Result<()> {
-    let names = disk.list_files()?;
-    (names.iter())
-        .filter(|name| name.starts_with(TEMPORARY_PREFIX) && name.ends_with(".tmp"))
-        .try_for_each(|name| disk.remove_file(name))
+    let parse_name = |name: String| {
+        let digits = name.strip_prefix(TEMPORARY_PREFIX)?.strip_suffix(".tmp")?;
+        (format_temporary_name(digits.parse().ok()?) == name).then_some(name)
+    };
+    let mut names = disk.list_files()?.into_iter().filter_map(parse_name);
+    names.try_for_each(|name| disk.remove_file(&name))
 }
 
 pub(super) fn compute_directory_spare_bytes(space: DiskSpace) -> u64 {

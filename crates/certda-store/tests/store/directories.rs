@@ -310,6 +310,61 @@ fn a_new_data_directory_keeps_the_other_segments_and_the_old_one_is_then_a_lock_
 }
 
 #[test]
+fn an_empty_data_directory_is_refused_while_a_segment_directory_is_unmounted() {
+    let (scenario, store) = Scenario::start();
+    drop(store);
+    let check = || Store::check_data_directory(&scenario.disk);
+    scenario.directories.iter().for_each(MemoryDisk::wipe);
+    check().unwrap();
+    scenario.disk.wipe();
+    assert!(check().unwrap_err().to_string().contains("mount its disk"));
+    for directory in &scenario.directories {
+        directory.roll_back(&create_directory(&scenario.fixture).take_snapshot());
+    }
+    check().unwrap();
+}
+
+#[test]
+fn a_segment_directory_is_refused_as_the_data_directory() {
+    let (scenario, store) = Scenario::start();
+    drop(store);
+    let (disk, network) = (&scenario.directories[0], scenario.fixture.network.clone());
+    disk.set_segment_directories(vec![(scenario.disk.clone(), false)]);
+    let names = disk.list_files().unwrap();
+    let open_result = Store::open(Arc::new(disk.clone()), network, VALIDATOR).map(drop);
+    for result in [open_result, Store::check_data_directory(disk)] {
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains("is a segment directory"), "{message}");
+    }
+    assert_eq!(disk.list_files().unwrap(), names);
+}
+
+#[test]
+fn only_the_unfinished_copies_of_a_validator_are_removed() {
+    let (scenario, store) = Scenario::start();
+    drop(store);
+    let disks = [&scenario.disk, &scenario.directories[0]];
+    let names = ["incoming-7.tmp", "incoming-mail.tmp", "incoming-07.tmp"];
+    for disk in disks {
+        (names.iter()).for_each(|name| disk.set_file_content(name, vec![1]));
+    }
+    run_transfers(&scenario.fixture.open_intact());
+    for disk in disks {
+        let are_kept = names.map(|name| disk.get_file_content(name).is_some());
+        assert_eq!(are_kept, [false, true, true]);
+    }
+}
+
+#[test]
+fn a_list_of_fragments_is_read_from_every_directory() {
+    let (scenario, store) = Scenario::start();
+    let blob_ids = Vec::from_iter(scenario.chain.iter().map(|block| block.header.blob_id));
+    let fragments = (store.read_fragment_list(&blob_ids, usize::MAX, usize::MAX)).unwrap();
+    let expected = (scenario.chain.iter()).map(|block| Some(block.fragment.clone()));
+    assert!(fragments.into_iter().eq(expected));
+}
+
+#[test]
 fn a_rollback_of_the_data_directory_by_a_segment_is_a_lock_loss() {
     let (scenario, store) = Scenario::start();
     let snapshot = scenario.disk.take_snapshot();

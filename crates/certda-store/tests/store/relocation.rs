@@ -1,5 +1,6 @@
 //! Segments in which repaired records lie between new ones.
 
+use crate::directories::{count_segment_files, create_directory, run_transfers};
 use crate::fixture::*;
 use certda_core::*;
 use certda_store::{MemoryDisk, Store};
@@ -174,6 +175,32 @@ fn copies_that_were_not_committed_are_returned_again() {
     let last_expired = store.read_last_expired(live[0].header.app_id).unwrap();
     let header = *last_expired.unwrap().subject.state_header().unwrap();
     assert_eq!(header.sequence, 9);
+}
+
+#[test]
+fn one_failed_lookup_in_a_segment_directory_skips_no_record() {
+    let (fixture, disk, store, live) = create_mixed_store();
+    drop(store);
+    let directory = create_directory(&fixture);
+    disk.set_segment_directories(vec![(directory.clone(), false)]);
+    let store = fixture.open_intact();
+    maintain_at(&store, EXPIRY_SECONDS as u64 + 60);
+    run_transfers(&store);
+    assert!(count_segment_files(&directory) > 0);
+    let (hook_disk, snapshot) = (directory.clone(), directory.take_snapshot());
+    let lookup_count = AtomicUsize::new(0);
+    directory.set_lookup_hook(move || match lookup_count.fetch_add(1, Ordering::SeqCst) {
+        0 => hook_disk.wipe(),
+        1 => hook_disk.roll_back(&snapshot),
+        _ => {}
+    });
+    if let Ok(Some(copies)) = store.prepare_relocation() {
+        commit_records(&store, &copies);
+    }
+    assert_eq!(relocate_records(&store), 4);
+    store.flush().unwrap();
+    check_live_blocks(&store, &live);
+    assert_eq!(store.get_statistics().damage_count, 0);
 }
 
 #[test]
