@@ -11,10 +11,10 @@ use certda_core::{
     AcceptedCertificate, AppId, Certificate, EpochAnswers, FeedCursor, HeadChanges, HeadQuery,
     List, MAX_LIST_LENGTH, Request, Response, Timestamp, ValidatorIndex,
 };
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -58,14 +58,37 @@ struct Feeds<'a> {
 /// Never returns.
 pub(super) async fn run_feeds(reader: &Reader, subscription: &Subscription) {
     let mut selections = subscription.selection.subscribe();
+    // A listing of all apps omits old heads, which an outage may have kept from these apps' followers.
+    let mut named_ids = BTreeSet::new();
     loop {
         let selection = selections.borrow_and_update().clone();
+        if let Selection::Apps(app_ids) = &selection {
+            named_ids.clone_from(app_ids);
+        }
+        let has_all_apps = matches!(selection, Selection::All { .. });
+        let look_up_named_apps = async {
+            while has_all_apps && let Some(&app_id) = named_ids.first() {
+                if look_up_head(reader, subscription, app_id).await {
+                    named_ids.remove(&app_id);
+                }
+            }
+        };
         tokio::select! {
             biased;
             _ = selections.changed() => {}
-            () = follow_selection(reader, subscription, selection) => {}
+            _ = join(follow_selection(reader, subscription, selection), look_up_named_apps) => {}
         }
     }
+}
+
+/// Publishes the head that a quorum reports. After a failure, it pauses and returns false.
+async fn look_up_head(reader: &Reader, subscription: &Subscription, app_id: AppId) -> bool {
+    let Ok(view) = reader.get_app(app_id).await else {
+        sleep(RETRY_INTERVAL).await;
+        return false;
+    };
+    subscription.publish_heads(view.head);
+    true
 }
 
 async fn follow_selection(reader: &Reader, subscription: &Subscription, selection: Selection) {
@@ -75,8 +98,7 @@ async fn follow_selection(reader: &Reader, subscription: &Subscription, selectio
         Selection::All { selected_at, age } => {
             let now = wait_for_validator_time(reader).await;
             // A certificate that arrives just now can have been voted for with a timestamp this old.
-            let parameters = *reader.client().network.parameters();
-            let margin = parameters.vote_window + 2 * parameters.clock_allowance;
+            let margin = reader.get_max_backdating();
             (Vec::new(), now - *age - (selected_at.elapsed() + margin))
         }
     };
@@ -128,11 +150,9 @@ impl<'a> Feeds<'a> {
         async move {
             for (app_id, sequence) in std::mem::take(&mut feed.unconfirmed_heads) {
                 while sequence >= subscription.get_end_sequence(app_id) {
-                    if let Ok(view) = reader.get_app(app_id).await {
-                        subscription.publish_heads(view.head);
+                    if look_up_head(reader, subscription, app_id).await {
                         break;
                     }
-                    sleep(RETRY_INTERVAL).await;
                 }
             }
             if send_at > Instant::now() {

@@ -17,7 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// With `MAX_READ_COUNT`, bounds the certificates that one follower holds.
-const STATES_PER_READ: u16 = 32;
+pub(super) const STATES_PER_READ: u16 = 32;
 const MAX_READ_COUNT: usize = 8;
 /// The apps on which a follower of all apps works at once.
 const MAX_PENDING_APP_COUNT: usize = 64;
@@ -226,7 +226,7 @@ impl AllAppsFollower {
             let start = match self.next_sequences.get(index) {
                 _ if self.pending_apps.contains_key(&app_id) => continue,
                 Some(&sequence @ 1..) => Start::Sequence(sequence),
-                _ if timestamp < self.since => continue,
+                _ if timestamp < self.since - self.reader.get_max_backdating() => continue,
                 _ => Start::Time(self.since),
             };
             let watch = AppWatch {

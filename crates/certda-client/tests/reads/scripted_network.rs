@@ -108,7 +108,14 @@ impl ScriptedNetwork {
     }
 
     pub fn certify_subject<S: Statement>(&self, subject: S) -> Verified<Certificate<S>> {
-        let timestamp = self.get_time(0);
+        self.certify_subject_at(subject, self.get_time(0))
+    }
+
+    pub fn certify_subject_at<S: Statement>(
+        &self,
+        subject: S,
+        timestamp: Timestamp,
+    ) -> Verified<Certificate<S>> {
         let message = VoteMessage::new(&self.network, &subject, timestamp);
         let mut aggregator = VoteAggregator::new(self.network.clone(), subject, timestamp);
         let thresholds = self.network.thresholds();

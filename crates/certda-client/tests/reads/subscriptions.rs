@@ -185,3 +185,45 @@ async fn the_search_by_time_finds_each_sequence() {
         assert_eq!(sequence.unwrap(), expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_start_by_time_includes_the_states_before_a_backdated_one() {
+    let network = ScriptedNetwork::new(4);
+    let (reader, app_id) = (network.create_reader(), network.add_app().app_id());
+    append_states(&network, app_id, 2);
+    let backdated_time = network.now();
+    sleep(Parameters::default().vote_window).await;
+    let since = network.now();
+    append_states(&network, app_id, 2);
+    for expected in [vec![2, 3, 4], vec![2, 3, 4, 5, 6]] {
+        let subject = Subject::State(network.create_header(app_id, BlobId::ZERO));
+        let backdated = network.certify_subject_at(subject, backdated_time);
+        network.update_all(|validator| validator.store_certificate(&backdated));
+
+        let end_sequence = 2 + expected.len() as u64;
+        let first_sequence = reader.find_first_sequence(app_id, since, end_sequence);
+        assert_eq!(first_sequence.await.unwrap(), 2);
+        let mut events = flatten_batches(network.create_reader().follow_all_states(since));
+        let (sequences, _) = collect_sequences(&mut events, Duration::from_secs(1)).await;
+        assert_eq!(sequences, BTreeMap::from([(app_id, expected)]));
+        append_states(&network, app_id, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_state_from_an_outage_arrives_although_the_subscription_changes_to_all_apps() {
+    let network = ScriptedNetwork::new(4);
+    let (reader, app_id) = (network.create_reader(), network.add_app().app_id());
+    let mut events = flatten_batches(reader.follow_states([(app_id, 0)]));
+    collect_sequences(&mut events, TIMEOUT).await;
+
+    network.set_behavior(0..4, Behavior::Unreachable);
+    sleep(TIMEOUT).await;
+    append_states(&network, app_id, 1);
+    sleep(Duration::from_secs(120)).await;
+    let _watches = [(); MAX_QUERY_APP_COUNT].map(|()| reader.watch_app(network.add_app().app_id()));
+    sleep(TIMEOUT).await;
+    network.set_behavior(0..4, Behavior::Honest);
+    let (sequences, _) = collect_sequences(&mut events, TIMEOUT).await;
+    assert_eq!(sequences, BTreeMap::from([(app_id, vec![0])]));
+}

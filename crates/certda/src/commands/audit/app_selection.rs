@@ -111,16 +111,16 @@ impl AppSelector {
 
     /// Also returns the number of all apps.
     async fn list_apps(&self) -> Result<(Vec<SelectedApp>, usize)> {
-        let mut views = (self.reader.list_apps().await).context("cannot list the apps")?;
+        let views = (self.reader.list_apps().await).context("cannot list the apps")?;
         let app_count = views.len();
-        views.retain(|(_, view)| {
-            !(self.skips_idle_apps && self.is_before_since(view))
-                || view.highest_locked_sequence.is_some()
-                || view.equivocation.is_some()
+        let apps = stream::iter(views).map(|(app_id, view)| async move {
+            let is_settled = view.highest_locked_sequence.is_none() && view.equivocation.is_none();
+            let app = self.describe_app(app_id, view).await?;
+            let is_idle = is_settled && app.first_sequence == Some(app.state_count);
+            anyhow::Ok((!(self.skips_idle_apps && is_idle)).then_some(app))
         });
-        let apps = stream::iter(views).map(|(app_id, view)| self.describe_app(app_id, view));
-        let apps = apps.buffered(MAX_CONCURRENT_LOOKUPS).try_collect();
-        Ok((apps.await?, app_count))
+        let apps: Vec<_> = apps.buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await?;
+        Ok((apps.into_iter().flatten().collect(), app_count))
     }
 
     async fn look_up_apps(&self, app_ids: Vec<AppId>) -> Result<Vec<SelectedApp>> {
@@ -133,8 +133,10 @@ impl AppSelector {
         apps.buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await
     }
 
+    /// Whether the head is too old to have an ancestor from `since` on.
     fn is_before_since(&self, view: &AppView) -> bool {
-        view.head.as_ref().map(|head| head.timestamp) < self.since
+        let max_backdating = self.reader.get_max_backdating();
+        (view.head.as_ref()).map(|head| head.timestamp + max_backdating) < self.since
     }
 
     async fn describe_app(&self, app_id: AppId, view: AppView) -> Result<SelectedApp> {
