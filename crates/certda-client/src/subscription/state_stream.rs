@@ -51,6 +51,7 @@ enum Start {
 
 struct Batch {
     watch: AppWatch,
+    start: Start,
     next_sequence: u64,
     events: Vec<StateEvent>,
     /// Held until the follower takes the batch.
@@ -66,6 +67,7 @@ impl Batch {
                 Ok((next_sequence, events)) => {
                     return Self {
                         watch,
+                        start,
                         next_sequence,
                         events,
                         _permit: permit,
@@ -84,11 +86,12 @@ async fn read_events(
     watch: &AppWatch,
     start: Start,
 ) -> Result<(u64, Vec<StateEvent>), crate::ReadError> {
+    let end_sequence = watch.app.get_end_sequence();
     let from = match start {
         Start::Sequence(sequence) => sequence,
-        Start::Time(since) => watch.find_first_sequence(since).await?,
+        Start::Time(since) => watch.find_first_sequence(since, end_sequence).await?,
     };
-    if from >= watch.app.get_end_sequence() {
+    if from >= end_sequence {
         return Ok((from, Vec::new()));
     }
     Ok(match watch.read_states(from, STATES_PER_READ).await? {
@@ -244,11 +247,17 @@ impl AllAppsFollower {
 
     fn finish_batch(&mut self, batch: Batch) -> Vec<StateEvent> {
         let next_sequence = batch.next_sequence;
+        // An app starts only at a state from `since` on, which a resumed stream finds again.
+        let start = match batch.events.is_empty() {
+            true => batch.start,
+            false => Start::Sequence(next_sequence),
+        };
         if next_sequence < batch.watch.app.get_end_sequence() {
-            let start = Start::Sequence(next_sequence);
             let read = Batch::read(batch.watch, start, self.permits.clone());
             self.batches.push(read.boxed());
-        } else if let Some((index, _)) = self.pending_apps.remove(&batch.watch.app_id) {
+        } else if let Some((index, _)) = self.pending_apps.remove(&batch.watch.app_id)
+            && matches!(start, Start::Sequence(_))
+        {
             if index >= self.next_sequences.len() {
                 self.next_sequences.resize(index + 1, 0);
             }

@@ -32,13 +32,14 @@ impl Reader {
 }
 
 impl AppWatch {
-    /// [`Reader::find_first_sequence`] below the known head, with the states in memory.
-    pub(super) async fn find_first_sequence(&self, since: Timestamp) -> Result<u64, ReadError> {
+    /// [`Reader::find_first_sequence`] with the states in memory.
+    pub(super) async fn find_first_sequence(
+        &self,
+        since: Timestamp,
+        end_sequence: u64,
+    ) -> Result<u64, ReadError> {
         let read_states = |from, count| self.read_states(from, count);
-        let (max_backdating, end_sequence) = (
-            self.reader.get_max_backdating(),
-            self.app.get_end_sequence(),
-        );
+        let max_backdating = self.reader.get_max_backdating();
         search_states(since, max_backdating, end_sequence, read_states).await
     }
 }

@@ -227,3 +227,19 @@ async fn a_state_from_an_outage_arrives_although_the_subscription_changes_to_all
     let (sequences, _) = collect_sequences(&mut events, TIMEOUT).await;
     assert_eq!(sequences, BTreeMap::from([(app_id, vec![0])]));
 }
+
+/// A stream that resumed with the same `since` would omit the states between these and a later one.
+#[tokio::test(start_paused = true)]
+async fn a_start_by_time_omits_the_new_states_of_an_app_whose_clock_has_not_reached_it() {
+    let network = ScriptedNetwork::new(4);
+    let (app_id, since) = (
+        network.add_app().app_id(),
+        network.now() + Duration::from_secs(10),
+    );
+    let mut events = flatten_batches(network.create_reader().follow_all_states(since));
+    for expected in [None, None, Some(vec![2])] {
+        append_states(&network, app_id, 1);
+        let (mut sequences, _) = collect_sequences(&mut events, Duration::from_secs(6)).await;
+        assert_eq!(sequences.remove(&app_id), expected);
+    }
+}

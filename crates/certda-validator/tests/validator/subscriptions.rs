@@ -1,5 +1,6 @@
 //! `WatchHeads`: when it is answered, and its limits.
 
+use crate::cluster::Cluster;
 use crate::fixture::*;
 use certda_core::*;
 use certda_net::{Environment, Session};
@@ -130,5 +131,43 @@ async fn resolved_until_stays_before_a_lock_whose_blob_is_certified() {
         let (changes, _) = watch_heads(&session, &[], None).await;
         let is_resolved = changes.resolved_until > timestamp;
         assert_eq!(is_resolved, subject.state_header().is_some());
+    }
+}
+
+/// Peers are needed: without them the vote for the blob never resolves, which also holds the time back.
+#[tokio::test(start_paused = true)]
+async fn resolved_until_stays_before_a_hidden_state_whose_completion_is_delayed() {
+    let cluster = Cluster::start().await;
+    cluster.set_script(|_, _, request| {
+        matches!(request, Request::Complete(completion)
+            if matches!(completion.proposal.body, ProposalBody::State(_)))
+        .then_some(Response::Refused(Refusal::WrongPredecessor))
+    });
+    let (app, timestamp) = (cluster.connect_app(0).await, cluster.get_time());
+    let block = app.create_block();
+    let proposal = StateProposal::sign(
+        &app.key,
+        cluster.network.id(),
+        block.header,
+        timestamp,
+        false,
+    );
+    for index in 0..4 {
+        let request = Request::Propose(Proposal {
+            body: ProposalBody::State(proposal.clone()),
+            fragment: Some(block.blob.get_fragment(ValidatorIndex(index.into()))),
+            hash_hint: None,
+        });
+        let response = call(&cluster.connect_app(index).await.session, request).await;
+        assert!(matches!(response, Response::Vote(_)), "{response:?}");
+    }
+    for is_certified in [false, true] {
+        sleep(Duration::from_secs(300)).await;
+        for node in cluster.nodes.values() {
+            let (changes, _) = watch_heads(&node.open_anonymous_session(), &[], None).await;
+            assert_eq!(changes.heads.0.len(), usize::from(is_certified));
+            assert_eq!(changes.resolved_until > timestamp, is_certified);
+        }
+        cluster.set_script(|_, _, _| None);
     }
 }
