@@ -44,6 +44,9 @@ An Alt-DA commitment of an unknown epoch first got 503 for ever, so one commitme
 in an earlier epoch, after the request arrived. That verdict cannot change: correct validators sign only in their own epoch, so bytes that exist before an epoch are never its certificate.
 Every verdict now takes such a quorum. The clock sample that served before could be 10 s old.
 
+That quorum first counted every status. An independent test restarted the retired committee on empty disks, and then on backups: it answered in epoch 0, and a gateway with the first network file
+gave 418 for a valid commitment of epoch 4. With one liar and one validator that lags, one lost disk would do. A validator that has lost data now counts only after its recovery, as for a head.
+
 An export has the amendments in each manifest, not in a file beside the parts. A sealed part may be moved anywhere, and must verify alone. That costs 4 KB for each amendment with 100 validators.
 
 ## Cost

@@ -11,6 +11,7 @@
 | The clock check after a loss | Ask all peers, as an approval does. Or use the clock monitor's samples | The samples. With 13 validators, the extra statuses raised the traffic of a recovery's wait from at most 1.25 to 1.6 times the usual |
 | Whether votes wait for the withdrawal of A6 | One recovery for both. Or the lock is restored in the full pass, and the withdrawal follows | The second: a skewed clock would otherwise keep a recovered validator from voting, and from answering the recoveries of others |
 | A rotation whose key file the process cannot read | The validator would retire. Or the operator's command says that it expects a rotation | The second, and the validator then refuses the approval |
+| A start with the key file from before a rotation | Retire, as first built: the directory then counted as a loss, so more than f such starts would have halted the network. Or refuse to start | The second, if the directory's own epoch has another key in that seat. An independent test found it |
 | A draft file | With readable changes, or only the signed bytes | Only the bytes. A readable copy could differ from them, so `network approve` derives the text |
 
 ## A collapse with 100 validators

@@ -124,3 +124,27 @@ The promise check has one more rule, and no other changed. For 100 validators, t
 Results: [command-line-safeguards](command-line-safeguards.md), [gateway](gateway.md), [model-check-reduction](model-check-reduction.md),
 [promise-check-one-machine](promise-check-one-machine.md), [relocation](relocation.md), [repair](repair.md), [signatures](signatures.md),
 [test-changes](test-changes.md).
+
+## Test of epochs and writer keys
+
+A model that wrote none of the code read the epoch and governance code of the validator, the command line and the client, and then tested processes with 4, 5 and 7 validators.
+Its clients checked every head, block and Alt-DA read against the acknowledged writes. Partitions were routing rules in a network namespace.
+
+| Tried | Result |
+|---|---|
+| Every seat replaced in turn under load, by the runbook's commands, with rotations between. SIGKILL of one or all, pauses and partitions during approvals and recoveries. Five runs, three with a liar | No wrong answer. The first network file read all 11,091 acknowledged blocks |
+| 41 and 50 amendments in 130 s, with two rival gateways for an app, crashes, pauses and a liar | No fork, no lost write, and no gap in an event stream |
+| Idle apps with interrupted writes, while every seat was replaced, with and without a retention | Every chain continued |
+| Rival drafts, with a crash at the last approval, a partition and a lost disk | One amendment in each epoch. No run left a lock without a certificate |
+| All keys of epoch 0 running a rival chain, whose states were relayed | Refused. `relay-state` succeeds for a rival at or below the head, which the manual now says |
+| A thief's grants, two changes of the admin key, and five writer keys, beside stopped, wiped and new validators | No ended key wrote |
+| A rotation while stopped and in a read-only directory, an old disk with the new key, moves, and a forced recovery from the first network file | All recovered. Two running validators that swap ports on one host do not listen again until a restart |
+| The three released networks, with every seat replaced **before** their apps synchronized | Every acknowledged block stayed. An app whose unfinished header has lost its blob then [waits](../docs/fault-model.md#what-still-waits), since each new seat adopts the lock |
+| The retired committee on its old addresses, with backups or empty disks | **418 for a valid commitment.** Fixed: see [following-epochs.md](following-epochs.md#verdicts-and-exports) |
+| The key file from before a rotation | **The intact directory counted as lost.** Fixed: see [governance.md](governance.md) |
+| A retired validator restarted beside its successor, and `network approve` with an outdated network file | It took the successor's port, and the command called the draft invalid. Both fixed |
+
+It did not try a change of the retention, or a liar in the choice of an amendment, for which the testkit has no behavior.
+
+It also reviewed the test changes since `39248ae`. Those in `removed-tests/following-epochs.md`, `typescript-client.md` and `rebuild.md` lose no strictness; of the TypeScript ones it read only that record.
+Two exceptions of the simulation apply only to seeds with an old epoch: a view may show a state through `highest_locked_sequence`, and one stranded head ends the checks of progress and reads for all apps of that seed.

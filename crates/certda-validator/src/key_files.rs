@@ -3,7 +3,7 @@
 use crate::config::ValidatorConfig;
 use crate::epochs::NextKeySource;
 use certda_client::{FileError, KeyRole, read_key_file};
-use certda_core::ValidatorKeys;
+use certda_core::{Epoch, ValidatorKeys};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
@@ -26,6 +26,14 @@ impl KeyFiles {
 
     pub fn read_current_keys(&self) -> Result<ValidatorKeys, FileError> {
         read_keys(&self.path)
+    }
+
+    /// For a retired key, beside a data directory that has the seat in `epoch` with another one.
+    pub fn create_outdated_key_error(&self, epoch: Epoch) -> FileError {
+        let cause = format!(
+            "this key has been replaced, and the data directory belongs to the seat's key of epoch {epoch}; restore that key file"
+        );
+        FileError::new(&self.path, cause)
     }
 
     fn replace_key_file(&self) -> std::io::Result<()> {

@@ -1,13 +1,13 @@
 //! A validator as an operating-system process: files, sockets, threads and signals.
 
 use crate::config::ValidatorConfig;
-use crate::epochs::{NextKeySource, find_seat, load_stored_amendments, wait_for_seat};
+use crate::epochs::{NextKeySource, Seat, find_seat, load_stored_amendments, wait_for_seat};
 use crate::key_files::KeyFiles;
 use crate::listener::{bind_server, get_listen_address, serve_own_address};
 use crate::monitoring::serve_monitoring;
 use crate::validator::{StartError, Validator, ValidatorSetup};
 use certda_client::read_network_file;
-use certda_core::{Epoch, Network, SharedNetwork, ValidatorIndex, ValidatorKeys};
+use certda_core::{Committee, Epoch, Network, SharedNetwork, ValidatorIndex, ValidatorKeys};
 use certda_net::{
     JobClass, Service, SharedEnvironment, create_following_pool, get_aborting_environment,
     limit_retained_memory, release_free_memory, wait_before_polling,
@@ -15,6 +15,7 @@ use certda_net::{
 use certda_store::{Disk, SegmentDirectory, Store, open_data_directory, open_directory};
 use futures::FutureExt;
 use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -101,16 +102,21 @@ pub fn run_wrapped_validator(
         tracing::info!("shutting down");
     };
     let shutdown = shutdown.shared();
-    let Some(index) = runtime.block_on(async {
+    let Some(seat) = runtime.block_on(async {
         tokio::select! {
-            index = resolve_seat(&network, &*disk, &key_files) => index.map(Some),
+            seat = resolve_seat(&network, &*disk, &key_files) => seat.map(Some),
             () = shutdown.clone() => Ok(None),
         }
     })?
     else {
         return Ok(());
     };
-    let address = get_listen_address(config, &network, index)?;
+    let index = seat.index;
+    // The seat's address is the successor's, which may run on this host. Retirement needs only outgoing calls.
+    let address = match seat.is_retired {
+        true => (Ipv4Addr::LOCALHOST, 0).into(),
+        false => get_listen_address(config, &network, index)?,
+    };
     let server = bind_server(config, &network, address, &keys)?;
     let validator = Validator::start(ValidatorSetup {
         transport: create_following_pool(network.clone(), None),
@@ -215,8 +221,8 @@ async fn resolve_seat(
     network: &SharedNetwork,
     disk: &dyn Disk,
     key_files: &KeyFiles,
-) -> Result<ValidatorIndex, StartError> {
-    load_stored_amendments(disk, network)?;
+) -> Result<Seat, StartError> {
+    let stored = load_stored_amendments(disk, network)?;
     let keys = key_files.read_current_keys()?;
     let held_keys = Vec::from_iter([keys.clone()].into_iter().chain(key_files.read_next_keys()));
     if find_seat(network, &held_keys).is_none() {
@@ -231,7 +237,18 @@ async fn resolve_seat(
         let transport = create_following_pool(network.clone(), None);
         let _ = timeout(limit, wait_for_seat(network, &*transport, &keys)).await;
     }
-    (find_seat(network, &held_keys).map(|seat| seat.index)).ok_or(StartError::UnknownKey)
+    let seat = find_seat(network, &held_keys).ok_or(StartError::UnknownKey)?;
+    let is_outdated = |committee: &Committee| {
+        let identity_key = committee.validators()[seat.index.to_usize()].identity_key;
+        (held_keys.iter()).all(|keys| keys.identity_key.public_key() != identity_key)
+    };
+    // Such a start would retire the directory, after which the right key needs a full recovery.
+    if let Some(file) = stored.filter(|file| seat.is_retired && !file.is_retired)
+        && (network.get_committee(file.get_epoch())).is_some_and(is_outdated)
+    {
+        return Err(key_files.create_outdated_key_error(file.get_epoch()).into());
+    }
+    Ok(seat)
 }
 
 fn build_runtime(worker_threads: Option<usize>) -> std::io::Result<Runtime> {

@@ -4,7 +4,7 @@ use super::poll::Poll;
 use super::retry::retry_read;
 use super::{ReadError, Reader};
 use crate::Client;
-use certda_core::{Certificate, CertificateError, Network, Request, Verified};
+use certda_core::{Certificate, CertificateError, Network, Refusal, Request, Response, Verified};
 use std::sync::Arc;
 
 impl Client {
@@ -17,12 +17,22 @@ impl Client {
 impl Reader {
     /// Follows the amendments until a quorum answers in one epoch, and returns the network of that
     /// epoch. No certificate of a later one existed when this call began.
+    ///
+    /// A validator that has lost data does not count until it has recovered: it may have forgotten the
+    /// later epochs in which it voted.
     pub async fn update_network(&self) -> Result<Arc<Network>, ReadError> {
         let confirm_epoch = |attempt| async move {
             let mut poll = Poll::new_broadcast(self, Request::GetStatus, attempt);
-            for answer_count in 0..poll.network().thresholds().quorum() {
-                if poll.receive_answer().await.is_none() {
+            let mut answer_count = 0;
+            while answer_count < poll.network().thresholds().quorum() {
+                let Some(answer) = poll.receive_answer().await else {
                     return Err(poll.describe_missing_quorum(answer_count));
+                };
+                match answer.response {
+                    Response::Status(status) if !status.agreement.is_recovering => {
+                        answer_count += 1;
+                    }
+                    _ => poll.reject_answer(answer.validator, Refusal::CatchingUp),
                 }
             }
             Ok(poll.network().clone())

@@ -5,7 +5,7 @@ use super::ranking::Failure;
 use super::retry::{Attempt, FIRST_BACKOFF, MAX_BACKOFF};
 use super::{ReadError, Reader};
 use crate::failures::{NO_RESPONSE, describe_call_error, format_failures};
-use certda_core::{Network, Request, Response, ValidatorIndex};
+use certda_core::{Network, Refusal, Request, Response, ValidatorIndex};
 use certda_net::CallError;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -160,6 +160,12 @@ impl<'a> Poll<'a> {
                 }
             }
         }
+    }
+
+    /// Treats the last answer of `validator` as if it had been `refusal`.
+    pub fn reject_answer(&mut self, validator: ValidatorIndex, refusal: Refusal) {
+        self.errors.insert(validator, CallError::Refused(refusal));
+        self.repeat_request(validator);
     }
 
     /// Asks `validator` again after a backoff, unless the request is costly. One silent validator

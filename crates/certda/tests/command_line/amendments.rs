@@ -5,6 +5,7 @@ use bytes::Bytes;
 use certda_client::{Client, Reader, Writer, read_network_file};
 use certda_core::{Epoch, StateRoot};
 use serde_json::{Value, json};
+use std::io::{BufRead, BufReader};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -224,4 +225,45 @@ fn each_block_is_kept_for_the_retention_of_its_epoch() {
     assert_eq!(workspace.run_json(&replay)["missed_count"], 0);
     let finite = "network amend --retention 1d --output draft";
     workspace.assert_failure(finite, 1, "cannot follow an unlimited one");
+}
+
+#[test]
+fn outdated_files_of_an_operator_are_reported_and_leave_the_data_directory_intact() {
+    let workspace = Workspace::with_localnet(SHORT_WINDOW);
+    let key_path = "net/validators/0/validator.key";
+    let previous_key = workspace.read_file(key_path);
+    let first_network_file = workspace.read_file("net/network.toml");
+    workspace.wait_until_ready();
+    workspace.run_json("localnet rotate-key --dir net 0");
+    wait_until(|| workspace.read_file(key_path) != previous_key);
+    let current_key = workspace.read_file(key_path);
+    let approve = create_draft(&workspace, "draft", "");
+
+    // On another directory the previous key is a retired validator, whose seat's port is in use.
+    workspace.write_file("previous.key", &previous_key);
+    let config = "data_directory = 'data'\nkey = 'previous.key'\nnetwork = 'net/network.toml'";
+    workspace.write_file("retired.toml", config);
+    workspace.run_json("network update");
+    workspace.assert_failure("validator --config retired.toml", 0, "seat to another key");
+    workspace.run_json("localnet down --dir net");
+
+    workspace.write_file(key_path, previous_key);
+    let mut validator = (workspace.build_command(&format!("validator {}", format_config(0))))
+        .spawn()
+        .unwrap();
+    // Without the check, it would run as a retired validator.
+    let mut first_line = String::new();
+    (BufReader::new(validator.stderr.take().unwrap()).read_line(&mut first_line)).unwrap();
+    validator.kill().unwrap();
+    validator.wait().unwrap();
+    assert!(first_line.contains("key has been replaced"), "{first_line}");
+
+    workspace.write_file("net/network.toml", first_network_file);
+    let approve = format!("--state-dir empty {approve} {}", format_config(1));
+    workspace.assert_failure(&approve, 3, "0 validators answer in epoch 0");
+
+    workspace.write_file(key_path, current_key);
+    workspace.run_json("localnet up --dir net");
+    let log = String::from_utf8(workspace.read_file("net/validators/0/validator.log")).unwrap();
+    assert!(!log.contains("locks may be lost"), "{log}");
 }

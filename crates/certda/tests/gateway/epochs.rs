@@ -137,3 +137,24 @@ async fn a_client_that_is_ahead_gives_the_validators_its_amendments() {
         .unwrap();
     assert_eq!(client.update_network().await.unwrap().epoch(), Epoch(1));
 }
+
+/// Validators that restart with empty disks and the first network file have forgotten the later epochs.
+#[tokio::test]
+async fn validators_that_have_lost_their_disks_do_not_confirm_a_closed_epoch() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    amend_network(&network, 4).await;
+    let commitment = expect_bytes(gateway.put("/put", "payload")).await;
+    drop(gateway);
+    network.run_localnet("kill");
+    network.run_localnet("wipe 0-2");
+    network.run_localnet("start 0-2");
+
+    let gateway = (network.start_gateway("--state-dir idle --timeout 2s")).await;
+    let commitment_path = format!("/get/0x{}", hex::encode(commitment));
+    for path in [&commitment_path, "/v1/amendments?after_epoch=0"] {
+        expect_error(gateway.get(path), 503, "unavailable").await;
+    }
+    let update = "--state-dir idle network update --timeout 2s";
+    network.0.assert_failure(update, 3, "no quorum confirms");
+}

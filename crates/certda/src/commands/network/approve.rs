@@ -62,6 +62,10 @@ pub async fn run_approve(options: &GlobalOptions, arguments: ApproveArguments) -
     }
     let mut survey = Survey::collect(&client).await;
     if !survey.is_in_force(&draft.amendment)? {
+        if draft.amendment.epoch.to_u64() > survey.network.epoch().to_u64() + 1 {
+            // The network file may be outdated, which says nothing about the draft.
+            survey.check_quorum()?;
+        }
         (survey.network.check_amendment(&draft.amendment)).context("the amendment is invalid")?;
         let operator = Operator::open(&config, survey.network.clone(), client.timeout)?;
         review_draft(&client, &survey, &operator, &draft).await?;
