@@ -132,10 +132,10 @@ Its clients checked every head, block and Alt-DA read against the acknowledged w
 
 | Tried | Result |
 |---|---|
-| Every seat replaced in turn under load, by the runbook's commands, with rotations between. SIGKILL of one or all, pauses and partitions during approvals and recoveries. Five runs, three with a liar | No wrong answer. The first network file read all 11,091 acknowledged blocks |
+| Every seat replaced in turn under load, by the runbook's commands, with rotations between. SIGKILL of one or all, pauses and partitions during approvals and recoveries. Five runs, three with a liar | No wrong answer. The first network file read all 11,106 acknowledged blocks. One seat kept its address, which that file needs |
 | 41 and 50 amendments in 130 s, with two rival gateways for an app, crashes, pauses and a liar | No fork, no lost write, and no gap in an event stream |
 | Idle apps with interrupted writes, while every seat was replaced, with and without a retention | Every chain continued |
-| Rival drafts, with a crash at the last approval, a partition and a lost disk | One amendment in each epoch. No run left a lock without a certificate |
+| 26 pairs of rival drafts, with crashes at the last approval, withdrawals, partitions and lost disks | One amendment in each epoch. A lock outlasted the wipe of both its holders in turn, and refused the rival |
 | All keys of epoch 0 running a rival chain, whose states were relayed | Refused. `relay-state` succeeds for a rival at or below the head, which the manual now says |
 | A thief's grants, two changes of the admin key, and five writer keys, beside stopped, wiped and new validators | No ended key wrote |
 | A rotation while stopped and in a read-only directory, an old disk with the new key, moves, and a forced recovery from the first network file | All recovered. Two running validators that swap ports on one host do not listen again until a restart |
