@@ -45,7 +45,8 @@ pub fn signing_leaves_nothing_on_the_stack_that_depends_on_the_key(backend: &dyn
         .chain(unhinted)
     {
         let (length, is_hinted) = (messages.len(), messages[0].1.is_some());
-        let stacks = keys.each_ref().map(|key| {
+        let stacks = [0, 1, 1, 0].map(|key_index| {
+            let key = &keys[key_index];
             let mut stack = vec![0; INSPECTED_STACK_WORDS];
             take_unused_stack(&mut stack);
             black_box(backend.sign_messages(&messages, DOMAIN, key));
@@ -56,6 +57,9 @@ pub fn signing_leaves_nothing_on_the_stack_that_depends_on_the_key(backend: &dyn
         let is_secret = |word: u64| word >> 20 != 0 && !(1 << 32..1 << 47).contains(&word);
         let differences: Vec<_> = (0..INSPECTED_STACK_WORDS)
             .filter(|index| stacks[0][*index] != stacks[1][*index])
+            // Half of a heap address can look like a secret, but does not follow the key.
+            .filter(|index| stacks[0][*index] == stacks[3][*index])
+            .filter(|index| stacks[1][*index] == stacks[2][*index])
             .filter(|index| stacks.iter().any(|stack| is_secret(stack[*index])))
             .map(|index| format!("{index}: {:x} and {:x}", stacks[0][index], stacks[1][index]))
             .collect();
