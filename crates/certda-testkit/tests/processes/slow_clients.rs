@@ -209,9 +209,7 @@ async fn a_large_frame_is_read_beside_peers_that_never_finish_theirs() {
     let blob = (network.codec())
         .encode_blob(certda_core::AppId::ZERO, payload.generate_bytes())
         .unwrap();
-    let fragments = (0..5)
-        .map(|index| blob.get_fragment(ValidatorIndex(index)))
-        .collect();
+    let fragments = vec![blob.get_fragment(target); 5];
     let request = Request::StoreFragments {
         fragments: List(fragments),
     };
