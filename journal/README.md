@@ -102,6 +102,7 @@ at its own time. [docs/](../docs) describes the present.
 | [limits.md](limits.md) | Every bucket and budget of a validator, and why they stay apart |
 | [overload-causes.md](overload-causes.md) | Why overload fed itself |
 | [streams.md](streams.md) | Following apps without polling, and resuming without a gap |
+| [stream-tests.md](stream-tests.md) | An independent test of streams, the TypeScript client and amendments in the contracts |
 | [slow-clients.md](slow-clients.md) | Slow clients and shared buffers |
 
 ## Gateway and command line

@@ -29,6 +29,7 @@ The test of the checkpoint's bound on locks passed without that bound, because i
 | Two `rotate-key` and two `replace` | 1,647 | The same |
 | Two of 7 validators with eight Byzantine behaviors in turn | 2,832 | The same |
 | A disconnection of five times the retention | 468 | `expired` events covered each gap |
+| After the fix: 20 apps that alternate between a correct and a slow clock, and 40 followers with different `since` | 3,468 | No gap. 3 of 820 starts were one state early, since that state had two certificates with different dates |
 | Nine dishonest apps, and then SIGKILL of all validators | | Every stream reached each certified head. Ranges marked the invalid encodings |
 | Followers' gateways with clocks an hour off; 26 unusual queries | | Nothing wrong, and no panic |
 
@@ -41,5 +42,6 @@ The test of the checkpoint's bound on locks passed without that bound, because i
 ## Limits that remain
 
 - A stream of all apps starts 5 s ago by the apps' dates. It omits the first states of an app whose clock is slower than that.
+- A state can have two certificates. If `since` lies between their dates, the start depends on which one a validator serves.
 - The first checkpoint comes after 5 s, so a follower whose connections are all shorter repeats ever more.
 - By reading only: a checkpoint passes a lock that has expired. If that state is certified during a disconnection, a resumed stream of all apps omits it without an `expired` event.
