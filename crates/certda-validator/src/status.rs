@@ -10,6 +10,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 const LOG_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const RECOVERY_LOG_INTERVAL: Duration = Duration::from_secs(15);
 
 /// The measurements behind the report.
 #[derive(Default)]
@@ -166,12 +167,30 @@ impl Validator {
         }
     }
 
+    /// Logs what a recovery waits for, and its end. Returns whether one is in progress.
+    fn log_recovery(&self, was_recovering: bool) -> bool {
+        let status = self.get_status();
+        match &status.recovery {
+            Some(RecoveryProgress { reason, .. }) => tracing::info!(reason, "not ready yet"),
+            None if was_recovering && status.state == ValidatorState::Ready => {
+                tracing::info!("ready")
+            }
+            None => {}
+        }
+        status.recovery.is_some()
+    }
+
     /// Logs when a problem or warning begins or ends. It never waits for the disk.
     pub(crate) async fn run_health_log(self: Arc<Self>) {
         let mut logged = (None, false, false);
         let mut logged_link_warning = None;
+        let (mut recovery_checked_at, mut is_recovering) = (Instant::now(), false);
         loop {
             sleep(LOG_CHECK_INTERVAL).await;
+            if recovery_checked_at.elapsed() >= RECOVERY_LOG_INTERVAL {
+                recovery_checked_at = Instant::now();
+                is_recovering = self.log_recovery(is_recovering);
+            }
             let link_warning = (self.find_unreachable_self_warning())
                 .or_else(|| self.find_unreachable_peer_warning());
             if link_warning != logged_link_warning {

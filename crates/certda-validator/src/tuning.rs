@@ -61,7 +61,8 @@ pub const MIN_COMPLETION_AGE: Duration = Duration::from_secs(2);
 pub const MAX_OVERDUE_COUNT: usize = 128;
 /// The time between the attempts of two validators of consecutive rank.
 pub const RANK_INTERVAL: Duration = Duration::from_millis(500);
-/// Validators of a later rank wait until the vote window has closed, so that one poll is final.
+/// Validators of a later rank wait until the vote window has closed, so that one poll is final,
+/// unless a recovering peer waits for them.
 pub const EARLY_RANK_COUNT: u32 = 16;
 /// While the write lag extends the timeouts by this much, all validators together examine one overdue
 /// vote in each `BACKLOG_TASK_INTERVAL`. A completion costs as much as several writes.

@@ -12,7 +12,7 @@ use super::is_ahead;
 use super::vote_windows::VoteWindows;
 use crate::log::Log;
 use crate::tuning::{
-    CERTIFICATE_TIMEOUT, EARLY_RANK_COUNT, HOLDER_TIMEOUT, ITEMS_PER_APPS_LOCK,
+    BACKLOG_EXTENSION, CERTIFICATE_TIMEOUT, EARLY_RANK_COUNT, HOLDER_TIMEOUT, ITEMS_PER_APPS_LOCK,
     MAX_BLOB_RETRY_DELAY, MAX_RETRY_DELAY, MAX_UNDECIDED_POLL_LENGTH, MIN_COMPLETION_AGE,
     MIN_RETRY_DELAY, RANK_INTERVAL, UNREADABLE_VOTE_TTL,
 };
@@ -64,6 +64,10 @@ pub(super) enum Outcome {
 enum Phase {
     /// The app has time to submit the certificate.
     Recent,
+    /// Overdue. A late rank takes its turn once the vote window has closed, so that one poll is final.
+    Deferred {
+        closed_at: Instant,
+    },
     Waiting {
         due_at: Instant,
     },
@@ -306,6 +310,8 @@ impl Schedule {
     ///
     /// An intent is overdue only once its vote window has closed, so that a backlog causes no
     /// completions, unless a recovering peer waits for what this validator stored before `awaited_until`.
+    /// Outside a backlog such a peer also ends the deferral of late ranks, since `HOLDER_TIMEOUT` begins
+    /// with the first poll. That includes the votes of one more window, for which its third round waits.
     pub fn update_phases(
         &mut self,
         lag: Duration,
@@ -314,23 +320,29 @@ impl Schedule {
         can_start: bool,
     ) {
         let (mut apps, now) = (std::mem::take(&mut self.apps), Instant::now());
+        let undeferred_until = (awaited_until.filter(|_| lag < BACKLOG_EXTENSION))
+            .map(|until| until + self.compute_closing_duration());
         for (goal, entry) in apps.values_mut().flatten() {
             let timeout = match goal.is_intent() && awaited_until <= entry.resolved_until {
                 true => self.compute_closing_duration().max(CERTIFICATE_TIMEOUT),
                 false => CERTIFICATE_TIMEOUT,
             };
-            let delay = match entry.phase {
-                Phase::Recent if now >= entry.seen_at + timeout + lag => {
-                    entry.rank = self.draw_rank(goal);
-                    entry.is_backlog = wall_time < entry.vote.timestamp + self.compute_max_age();
-                    let is_late = entry.rank >= EARLY_RANK_COUNT;
-                    self.compute_open_duration(entry.vote.timestamp, wall_time) * is_late.into()
-                }
+            if entry.phase == Phase::Recent && now >= entry.seen_at + timeout + lag {
+                entry.rank = self.draw_rank(goal);
+                entry.is_backlog = wall_time < entry.vote.timestamp + self.compute_max_age();
+                let is_late = entry.rank >= EARLY_RANK_COUNT;
+                let open_duration = self.compute_open_duration(entry.vote.timestamp, wall_time);
+                let closed_at = now + open_duration * is_late.into();
+                entry.phase = Phase::Deferred { closed_at };
+            }
+            match entry.phase {
+                Phase::Deferred { closed_at }
+                    if closed_at <= now || entry.resolved_until < undeferred_until => {}
                 // Otherwise all ranks would start together after an outage.
-                Phase::Waiting { due_at } if due_at <= now && !can_start => Duration::ZERO,
+                Phase::Waiting { due_at } if due_at <= now && !can_start => {}
                 _ => continue,
-            };
-            let due_at = now + delay + self.compute_turn_delay(goal, entry.rank);
+            }
+            let due_at = now + self.compute_turn_delay(goal, entry.rank);
             entry.phase = Phase::Waiting { due_at };
         }
         self.apps = apps;
@@ -530,8 +542,10 @@ impl Schedule {
                 entry.is_undecided |= entry.is_given_up;
                 match HOLDER_TIMEOUT.saturating_sub(elapsed) {
                     Duration::ZERO => backoff,
-                    remaining if entry.rank >= EARLY_RANK_COUNT => remaining,
-                    remaining => remaining.min(backoff),
+                    remaining if entry.rank < EARLY_RANK_COUNT => remaining.min(backoff),
+                    remaining if open_duration.is_zero() => remaining,
+                    // The first poll after the vote window can be final.
+                    remaining => remaining.min(open_duration + stagger),
                 }
             }
         };

@@ -4,6 +4,7 @@
 //! deny the blob, and its loss stays on record, until the peers that listed it have resolved it.
 
 use super::CompletionState;
+use crate::peers::PeerError;
 use crate::repair::FullComparison;
 use crate::tuning::{SCAN_INTERVAL, UNDECIDED_REFRESH_INTERVAL};
 use crate::validator::Validator;
@@ -119,16 +120,13 @@ impl Validator {
     pub(crate) async fn has_resolved_votes(
         &self,
         peer: ValidatorIndex,
-        awaited: Option<AwaitedVotes>,
-    ) -> bool {
-        let Some(awaited) = awaited else {
-            return true;
-        };
+        awaited: AwaitedVotes,
+    ) -> Result<bool, PeerError> {
         let until = awaited.lost_until.unwrap_or(awaited.cast_until);
         let prefixes =
-            (self.fetch_undecided_blobs(peer, awaited.lost_until.is_some(), until)).await;
-        (prefixes.map(|prefixes| self.completion.set_peer_undecided_blobs(peer, prefixes)))
-            .is_some()
+            (self.fetch_undecided_blobs(peer, awaited.lost_until.is_some(), until)).await?;
+        let record = |prefixes| self.completion.set_peer_undecided_blobs(peer, prefixes);
+        Ok(prefixes.map(record).is_some())
     }
 
     /// Returns once the peers have resolved the undecided blobs of their votes before `until`.
@@ -143,7 +141,7 @@ impl Validator {
     }
 
     async fn remove_resolved_blobs(&self, peer: ValidatorIndex, until: Instant) {
-        let Some(current) = self.fetch_undecided_blobs(peer, false, until).await else {
+        let Ok(Some(current)) = self.fetch_undecided_blobs(peer, false, until).await else {
             return;
         };
         let listed = (self.completion.peer_undecided_blobs.lock().get(&peer)).cloned();
@@ -166,21 +164,21 @@ impl Validator {
         peer: ValidatorIndex,
         includes_windows: bool,
         until: Instant,
-    ) -> Option<Vec<u64>> {
+    ) -> Result<Option<Vec<u64>>, PeerError> {
         let max_age_ms = to_milliseconds(until.elapsed());
         let request = Request::GetUnresolvedAge {
             includes_windows,
             max_age_ms: Some(max_age_ms),
         };
-        match self.call_peer(peer, &request).await {
-            Ok(Response::UnresolvedAge {
+        match self.call_peer(peer, &request).await? {
+            Response::UnresolvedAge {
                 age_ms,
                 mut undecided_prefixes,
-            }) if age_ms <= max_age_ms => {
+            } => {
                 undecided_prefixes.sort_unstable();
-                Some(undecided_prefixes)
+                Ok((age_ms <= max_age_ms).then_some(undecided_prefixes))
             }
-            _ => None,
+            _ => Err(PeerError::UnexpectedResponse),
         }
     }
 }

@@ -11,6 +11,7 @@
 use super::certificate_sync::ExchangeResult;
 use super::expired_states::GaplessApps;
 use super::progress::{Comparison, Stage};
+use super::rounds::{PeerStatus, Round};
 use crate::completion::AwaitedVotes;
 use crate::maintenance::CHECKPOINT_INTERVAL;
 use crate::peers::PeerError;
@@ -115,7 +116,7 @@ impl Validator {
                 lost_until: lock_loss
                     .and_then(|(covered, at)| (covered == comparison).then_some(at)),
             };
-            self.compare_with_enough_peers(comparison, is_final, None, false)
+            self.compare_with_enough_peers(comparison, is_final, Round::History)
                 .await;
             let finish_comparison = async {
                 while is_final
@@ -153,27 +154,37 @@ impl Validator {
         // The checkpoint brings the count of missing blobs up to date.
         let flush = || self.run_on_store(JobClass::Background, Store::flush);
         flush().await?;
-        (self.compare_with_enough_peers(comparison, true, Some(awaited), false)).await;
-        flush().await?;
-        progress.record_stage(comparison, Stage::Scanned);
-        if is_first_start {
-            progress.record_stage(comparison, Stage::VoteWindowClosed);
-        }
-        tracing::info!(backlog = self.get_repair_backlog(), "inventory compared");
         let (parameters, denials) = (self.network.parameters(), &self.repair.early_denials);
         let closed_at =
             denials.started_at + parameters.vote_window + 2 * parameters.clock_allowance;
-        if started_at < closed_at {
-            progress.record_vote_window(denials.started_at..closed_at);
+        let second_round = async {
+            (self.compare_with_enough_peers(comparison, true, Round::EarlierVotes(awaited))).await;
+            flush().await?;
+            progress.record_stage(comparison, Stage::Scanned);
+            if is_first_start {
+                progress.record_stage(comparison, Stage::VoteWindowClosed);
+            }
+            tracing::info!(backlog = self.get_repair_backlog(), "inventory compared");
+            (progress.rounds).record_vote_window(denials.started_at..closed_at);
             let _ = timeout_at(closed_at, self.wait_for_undecided_blobs(started_at)).await;
+            Ok(())
+        };
+        // It is paced, so it begins with the peers that a delayed second round has already counted.
+        let third_round = async {
+            if started_at >= closed_at {
+                return Ok(());
+            }
             sleep_until(closed_at).await;
-            let awaited = AwaitedVotes {
+            let round = Round::VoteWindow(AwaitedVotes {
                 cast_until: closed_at,
                 lost_until: Some(denials.started_at),
-            };
-            (self.compare_with_enough_peers(comparison, true, Some(awaited), true)).await;
-            flush().await?;
-        }
+            });
+            self.compare_with_enough_peers(comparison, true, round)
+                .await;
+            flush().await
+        };
+        // The order matters: after a change of epoch, the second round must start again first.
+        futures::try_join!(second_round, third_round)?;
         progress.record_stage(comparison, Stage::VoteWindowClosed);
         denials.has_ended.store(true, Ordering::SeqCst);
         self.wait_for_undecided_blobs(started_at.max(closed_at))
@@ -181,20 +192,19 @@ impl Validator {
         Ok(())
     }
 
-    /// Counts only peers in the own epoch (H3), and each once it has resolved its `awaited` votes.
+    /// Counts only peers in the own epoch (H3), and each once it has resolved the votes that `round` awaits.
     async fn compare_with_enough_peers(
         &self,
         comparison: Comparison,
         is_final: bool,
-        awaited: Option<AwaitedVotes>,
-        is_background: bool,
+        round: Round,
     ) {
         loop {
             let epoch = self.network.epoch();
             tokio::select! {
                 biased;
                 () = self.wait_for_later_epoch(epoch) => {}
-                () = self.run_comparison_pass(comparison, is_final, awaited, is_background) => {
+                () = self.run_comparison_pass(comparison, is_final, round) => {
                     if self.network.epoch() == epoch {
                         return;
                     }
@@ -203,28 +213,19 @@ impl Validator {
         }
     }
 
-    async fn run_comparison_pass(
-        &self,
-        comparison: Comparison,
-        is_final: bool,
-        awaited: Option<AwaitedVotes>,
-        is_background: bool,
-    ) {
+    async fn run_comparison_pass(&self, comparison: Comparison, is_final: bool, round: Round) {
         let thresholds = self.network.thresholds();
         let mut remaining_count = match self.repair.progress.has_unrestored_lock_loss(comparison) {
             false => thresholds.restart_peer_count(),
             true => thresholds.full_pass_peer_count(),
         };
-        let mut waiting: VecDeque<_> = self
-            .shuffle_peers()
-            .into_iter()
-            .map(|peer| (peer, Instant::now()))
-            .collect();
-        let peers = waiting.iter().map(|(peer, _)| *peer).collect();
-        (self.repair.progress).start_pass(peers, remaining_count, awaited.is_some());
+        let (peers, rounds) = (self.shuffle_peers(), &self.repair.progress.rounds);
+        rounds.start_round(round, &peers, remaining_count);
+        let mut waiting = VecDeque::from_iter(peers.into_iter().map(|peer| (peer, Instant::now())));
+        let is_background = matches!(round, Round::VoteWindow(_));
         let pass = &FullComparison {
             is_background,
-            allows_unconfirmed: awaited.is_none(),
+            allows_unconfirmed: matches!(round, Round::History),
             ..FullComparison::default()
         };
         let mut exchanges = FuturesUnordered::new();
@@ -247,27 +248,43 @@ impl Validator {
                 next_extra_at = now + interval;
                 free_count += usize::from(self.repair.imports.available_permits() > 0);
             }
-            let due = waiting.iter().take_while(|(_, start_at)| *start_at <= now);
-            for (peer, _) in waiting.drain(..due.count().min(free_count)) {
-                exchanges.push(async move {
-                    let is_resolved = self.has_resolved_votes(peer, awaited).await;
-                    (
-                        peer,
-                        is_resolved && self.compare_with_peer(peer, is_final.then_some(pass)).await,
-                    )
-                });
+            let take_due_peer = || {
+                let mut due = waiting.iter().take_while(|(_, start_at)| *start_at <= now);
+                let index = due.position(|(peer, _)| rounds.is_peer_available(round, *peer))?;
+                waiting.remove(index)
+            };
+            for (peer, _) in std::iter::from_fn(take_due_peer).take(free_count) {
+                let exchange = self.compare_in_round(peer, round, is_final.then_some(pass));
+                exchanges.push(async move { (peer, exchange.await) });
             }
             tokio::select! {
                 biased;
-                Some((peer, is_complete)) = exchanges.next() => match is_complete {
-                    true => {
-                        remaining_count -= 1;
-                        self.repair.progress.record_compared_peer(peer);
+                Some((peer, status)) = exchanges.next() => {
+                    rounds.record_peer_status(round, peer, status);
+                    match status {
+                        PeerStatus::Compared => remaining_count -= 1,
+                        _ => waiting.push_back((peer, Instant::now() + RETRY_DELAY)),
                     }
-                    false => waiting.push_back((peer, Instant::now() + RETRY_DELAY)),
-                },
+                }
                 () = sleep_until(next_extra_at) => {}
             }
+        }
+    }
+
+    async fn compare_in_round(
+        &self,
+        peer: ValidatorIndex,
+        round: Round,
+        pass: Option<&FullComparison>,
+    ) -> PeerStatus {
+        let is_resolved = match round.get_awaited_votes() {
+            Some(awaited) => self.has_resolved_votes(peer, awaited).await,
+            None => Ok(true),
+        };
+        match is_resolved {
+            Ok(false) => PeerStatus::HasUnresolvedVotes,
+            Ok(true) if self.compare_with_peer(peer, pass).await => PeerStatus::Compared,
+            _ => PeerStatus::Unanswered,
         }
     }
 

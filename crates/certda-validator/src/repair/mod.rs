@@ -24,6 +24,7 @@ mod repairer;
 mod repairer_selection;
 mod requester;
 mod restoration;
+mod rounds;
 mod share;
 mod window;
 

@@ -1,12 +1,10 @@
 //! The stage that the latest full comparison has reached, on which denials (S7) and `ready` depend.
 
+use super::rounds::RoundProgress;
 use crate::validator::Validator;
-use certda_core::{RecoveryProgress, ValidatorIndex};
+use certda_core::RecoveryProgress;
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering};
-use tokio::time::Instant;
 
 /// The losses that a full comparison covers. It is out of date once a count rises. No
 /// count falls, so the current comparison is the greatest.
@@ -36,79 +34,10 @@ pub(super) struct ComparisonProgress {
     latest: Mutex<Option<(Comparison, Stage)>>,
     /// The highest `lock_loss_count` of a comparison that reached [`Stage::Restored`].
     restored_lock_loss_count: AtomicU32,
-    pass: Mutex<ComparisonPass>,
-}
-
-/// What the pass over the peers still waits for.
-#[derive(Default)]
-struct ComparisonPass {
-    remaining_peers: BTreeSet<ValidatorIndex>,
-    completed_count: u64,
-    total_count: u64,
-    needs_resolved_votes: bool,
-    /// Set while the next pass waits for the end of this interval.
-    vote_window: Option<Range<Instant>>,
+    pub rounds: RoundProgress,
 }
 
 impl ComparisonProgress {
-    pub fn start_pass(
-        &self,
-        remaining_peers: BTreeSet<ValidatorIndex>,
-        required_count: usize,
-        needs_resolved_votes: bool,
-    ) {
-        *self.pass.lock() = ComparisonPass {
-            remaining_peers,
-            completed_count: 0,
-            total_count: required_count as u64,
-            needs_resolved_votes,
-            vote_window: None,
-        };
-    }
-
-    pub fn record_vote_window(&self, vote_window: Range<Instant>) {
-        self.pass.lock().vote_window = Some(vote_window);
-    }
-
-    pub fn record_compared_peer(&self, peer: ValidatorIndex) {
-        let mut pass = self.pass.lock();
-        pass.remaining_peers.remove(&peer);
-        pass.completed_count += 1;
-    }
-
-    pub fn describe_pass(&self) -> RecoveryProgress {
-        let pass = self.pass.lock();
-        if let Some(Range { start, end }) = pass.vote_window {
-            let total_count = (end - start).as_secs();
-            let completed_count = start.elapsed().as_secs().min(total_count);
-            return RecoveryProgress {
-                reason: format!(
-                    "waiting for its earlier votes to expire: {completed_count} of {total_count} s"
-                ),
-                completed_count,
-                total_count,
-            };
-        }
-        let (completed_count, total_count) = (pass.completed_count, pass.total_count);
-        let mut reason = "comparing its inventory with its peers'".to_owned();
-        if completed_count < total_count {
-            let peers = Vec::from_iter(pass.remaining_peers.iter().map(ToString::to_string));
-            let action = match pass.needs_resolved_votes {
-                true => "answer and to resolve their earlier votes",
-                false => "answer",
-            };
-            reason += &format!(
-                ": {completed_count} of {total_count} done; waiting for validators {} to {action}",
-                peers.join(", ")
-            );
-        }
-        RecoveryProgress {
-            reason,
-            completed_count,
-            total_count,
-        }
-    }
-
     /// Has no effect if `comparison` has passed `stage`, or a later comparison has reached any stage.
     pub fn record_stage(&self, comparison: Comparison, stage: Stage) {
         let mut latest = self.latest.lock();
@@ -130,7 +59,7 @@ impl ComparisonProgress {
 
 impl Validator {
     pub(crate) fn describe_comparison(&self) -> RecoveryProgress {
-        self.repair.progress.describe_pass()
+        self.repair.progress.rounds.describe_wait()
     }
 }
 

@@ -16,6 +16,7 @@ mod epoch_changes;
 mod expired_ranges;
 mod failover_app;
 mod failovers;
+mod fault_series;
 mod forced_recoveries;
 mod forged_completions;
 mod future_votes;

@@ -99,3 +99,66 @@ async fn ancestors_below_one_that_is_given_up_are_undecided() {
     schedule.summarize_votes(&mut summary, wall_time, Timestamp(0));
     assert_eq!(summary.undecided_blobs, BTreeSet::from(blob_ids));
 }
+
+/// A schedule of 100 validators whose only vote is overdue, with an open window and a late rank.
+async fn create_deferred_vote() -> (Schedule, AppState, Timestamp) {
+    let network = create_network(100, Parameters::default());
+    let (key, signed_at) = (Ed25519SecretKey::from_seed([1; 32]), Timestamp(1_000_000));
+    let header = StateHeader::new_successor(key.app_id(), None, BlobId([2; 32]), StateRoot::ZERO);
+    let proposal = StateProposal::sign(&key, network.id(), header, signed_at, false);
+    let mut state = AppState::default();
+    (state.unresolved.blobs).insert(header.blob_id, proposal.into());
+    let mut schedule = (network.thresholds().validator_indexes())
+        .map(|index| Schedule::new(network.clone(), index))
+        .find(|schedule| schedule.draw_rank(&Goal::Blob(header.blob_id)) == EARLY_RANK_COUNT)
+        .unwrap();
+    schedule.update_app(header.app_id, list_goals(&state), Instant::now(), |_| None);
+    tokio::time::advance(CERTIFICATE_TIMEOUT).await;
+    let wall_time = signed_at + CERTIFICATE_TIMEOUT;
+    schedule.update_phases(Duration::ZERO, None, wall_time, true);
+    (schedule, state, wall_time)
+}
+
+fn get_only_entry(schedule: &Schedule) -> (AppId, Goal, &Entry) {
+    let (app_id, entries) = schedule.apps.first_key_value().unwrap();
+    let (goal, entry) = entries.first_key_value().unwrap();
+    (*app_id, *goal, entry)
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_rank_takes_its_turn_for_a_recovering_peer_except_in_a_backlog() {
+    let (mut schedule, _, wall_time) = create_deferred_vote().await;
+    let now = Instant::now();
+    for (lag, awaited_until) in [(Duration::ZERO, None), (BACKLOG_EXTENSION, Some(now))] {
+        schedule.update_phases(lag, awaited_until, wall_time, true);
+        assert!(matches!(
+            get_only_entry(&schedule).2.phase,
+            Phase::Deferred { .. }
+        ));
+    }
+    schedule.update_phases(Duration::ZERO, Some(now), wall_time, true);
+    let due_at = now + RANK_INTERVAL * EARLY_RANK_COUNT;
+    assert!(get_only_entry(&schedule).2.phase == Phase::Waiting { due_at });
+}
+
+#[tokio::test(start_paused = true)]
+async fn early_poll_of_a_late_rank_settles_nothing_and_is_repeated_after_the_window() {
+    for outcome in [Outcome::ShortOfHolders, Outcome::Inconclusive] {
+        let (mut schedule, state, wall_time) = create_deferred_vote().await;
+        let (app_id, goal, entry) = get_only_entry(&schedule);
+        let Phase::Deferred { closed_at } = entry.phase else {
+            panic!("expected a deferred vote");
+        };
+        let task = schedule.start_task(app_id, goal, &state, wall_time);
+        assert_eq!(
+            schedule.record_outcome(&task.unwrap(), outcome, wall_time),
+            None
+        );
+        let entry = get_only_entry(&schedule).2;
+        let latest = closed_at + RANK_INTERVAL * EARLY_RANK_COUNT;
+        assert!(!entry.is_given_up);
+        assert!(
+            matches!(entry.phase, Phase::Waiting { due_at } if (closed_at..=latest).contains(&due_at))
+        );
+    }
+}

@@ -1,0 +1,102 @@
+//! `ready` after the series of faults in part 3 of the promise check, beside liars and abandoned uploads.
+
+use super::*;
+use tokio::time::sleep_until;
+
+/// The limit of the promise check, from a validator's first restart.
+const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(240);
+const ABANDONMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// A third round is paced only while apps write.
+const WRITE_INTERVAL: Duration = Duration::from_millis(1500);
+
+fn start_abandoning(world: &Arc<World>, holders: Vec<ValidatorIndex>, interval: Duration) {
+    let app = Arc::new(create_app(world));
+    app.process.clone().spawn(async move {
+        loop {
+            let (uploader, holders) = (app.clone(), holders.clone());
+            app.process.spawn(async move {
+                let draft = uploader.create_draft(None, true);
+                uploader.propose_blob(&draft, &holders).await;
+            });
+            sleep(interval).await;
+        }
+    });
+}
+
+fn start_writing(world: &Arc<World>) {
+    let (process, writer) = create_writer(world);
+    process.spawn(async move {
+        for index in 0_u64.. {
+            let _ = writer.post_blob(index.to_le_bytes().to_vec().into()).await;
+            sleep(WRITE_INTERVAL).await;
+        }
+    });
+}
+
+fn crash_validators(world: &World, indexes: std::ops::Range<u16>, downtime_s: u64) {
+    for index in indexes.map(ValidatorIndex) {
+        (world.cluster.lock().get_node(index)).stop_for(Duration::from_secs(downtime_s));
+    }
+}
+
+/// Returns the time from the first restart until every correct validator is ready. A ninth of the
+/// validators lie, and no `2f` peers can be compared without a holder of the abandoned uploads.
+async fn measure_recovery(validator_count: u16) -> Duration {
+    let group_size = validator_count.div_ceil(10);
+    let liars = (validator_count - group_size..validator_count)
+        .map(|index| (index, ValidatorBehavior::FalseInventories));
+    let liars = Vec::from_iter(liars);
+    let world = start_network_with_parameters(validator_count, &liars, Parameters::default()).await;
+    let honest = world.scenario.list_honest();
+    let holder_count = world.scenario.thresholds.data_fragment_count();
+    let holders = &honest[holder_count..2 * holder_count];
+    start_abandoning(&world, holders[..1].to_vec(), ABANDONMENT_INTERVAL);
+    start_abandoning(&world, holders[1..].to_vec(), ABANDONMENT_INTERVAL);
+    start_abandoning(&world, holders.to_vec(), 10 * ABANDONMENT_INTERVAL);
+    start_writing(&world);
+
+    let started_at = Instant::now();
+    let get_instant = |seconds| started_at + Duration::from_secs(seconds);
+    sleep_until(get_instant(30)).await;
+    crash_validators(&world, 0..group_size, 5);
+    sleep_until(get_instant(50)).await;
+    let downtime = Duration::from_secs(35);
+    assert!(inject_fault(&world, Fault::Wipe, TARGET, downtime));
+    sleep_until(get_instant(125)).await;
+    crash_validators(&world, 0..validator_count, 15);
+    sleep_until(get_instant(190)).await;
+    let hosts = Vec::from_iter(0..usize::from(validator_count));
+    let (left, right) = hosts.split_at(hosts.len() / 2);
+    world.block_links(left, right, Duration::from_secs(46));
+    world.block_links(right, left, Duration::from_secs(46));
+
+    let find_delayed_status = || {
+        let mut cluster = world.cluster.lock();
+        let mut statuses = (honest.iter()).map(|index| cluster.get_node(*index).get_status());
+        statuses.find(|status| {
+            status
+                .as_ref()
+                .is_none_or(|status| status.recovery.is_some())
+        })
+    };
+    while let Some(status) = find_delayed_status() {
+        assert!(Instant::now() < get_instant(600), "{status:?}");
+        sleep(Duration::from_secs(1)).await;
+    }
+    let duration = get_instant(35).elapsed();
+    finish_test(&world);
+    println!("{validator_count} validators are ready after {duration:?}");
+    duration
+}
+
+/// Of 25 validators, 9 have a late rank for each blob.
+#[tokio::test(start_paused = true)]
+async fn validators_are_ready_in_time_after_a_crash_of_all_and_a_partition() {
+    assert!(measure_recovery(25).await <= MAX_RECOVERY_DURATION);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "takes minutes in a release build"]
+async fn a_hundred_validators_are_ready_in_time_after_a_crash_of_all_and_a_partition() {
+    assert!(measure_recovery(100).await <= MAX_RECOVERY_DURATION);
+}
