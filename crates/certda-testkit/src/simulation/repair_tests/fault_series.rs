@@ -100,3 +100,29 @@ async fn validators_are_ready_in_time_after_a_crash_of_all_and_a_partition() {
 async fn a_hundred_validators_are_ready_in_time_after_a_crash_of_all_and_a_partition() {
     assert!(measure_recovery(100).await <= MAX_RECOVERY_DURATION);
 }
+
+/// `n = 13`. Three peers lie and four hold the upload, so five count at once, of the eight that a round needs.
+#[tokio::test(start_paused = true)]
+async fn the_third_round_proceeds_while_the_second_waits_for_holders() {
+    let liars = FAULTY_PEERS.map(|index| (index, ValidatorBehavior::FalseInventories));
+    let world = start_network_with_parameters(VALIDATOR_COUNT, &liars, Parameters::default()).await;
+    start_writing(&world);
+    let app = create_app(&world);
+    let draft = app.create_draft(None, true);
+    app.propose_blob(&draft, &to_indexes(&[1, 2, 4, 5])).await;
+    restart_target(&world);
+    let (restarted_at, mut third_round_counts) = (Instant::now(), Vec::new());
+    let record_progress = || {
+        let recovery = get_status(&world).and_then(|status| status.recovery);
+        let third_round = recovery.filter(|recovery| recovery.reason.contains("round 3"));
+        third_round_counts.extend(third_round.map(|recovery| recovery.completed_count));
+        is_ready(&world)
+    };
+    assert!((world.wait_until(Duration::from_secs(80), record_progress)).await);
+    assert!(third_round_counts.first() >= Some(&5));
+    // The holders have had their whole timeout, and the blob is not denied.
+    assert!(restarted_at.elapsed() >= Duration::from_secs(60));
+    let answer = read_fragment_answer(&world, draft.header.blob_id).await;
+    assert_eq!(answer, FragmentAnswer::CatchingUp);
+    finish_test(&world);
+}
