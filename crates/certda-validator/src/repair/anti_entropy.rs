@@ -16,7 +16,7 @@ use crate::completion::AwaitedVotes;
 use crate::maintenance::CHECKPOINT_INTERVAL;
 use crate::peers::PeerError;
 use crate::validator::Validator;
-use certda_core::{Refusal, Timestamp, ValidatorIndex};
+use certda_core::{Epoch, Refusal, Timestamp, ValidatorIndex};
 use certda_net::JobClass;
 use certda_store::Store;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -183,7 +183,6 @@ impl Validator {
                 .await;
             flush().await
         };
-        // The order matters: after a change of epoch, the second round must start again first.
         futures::try_join!(second_round, third_round)?;
         progress.record_stage(comparison, Stage::VoteWindowClosed);
         denials.has_ended.store(true, Ordering::SeqCst);
@@ -204,7 +203,7 @@ impl Validator {
             tokio::select! {
                 biased;
                 () = self.wait_for_later_epoch(epoch) => {}
-                () = self.run_comparison_pass(comparison, is_final, round) => {
+                () = self.run_comparison_pass(comparison, is_final, round, epoch) => {
                     if self.network.epoch() == epoch {
                         return;
                     }
@@ -213,14 +212,20 @@ impl Validator {
         }
     }
 
-    async fn run_comparison_pass(&self, comparison: Comparison, is_final: bool, round: Round) {
+    async fn run_comparison_pass(
+        &self,
+        comparison: Comparison,
+        is_final: bool,
+        round: Round,
+        epoch: Epoch,
+    ) {
         let thresholds = self.network.thresholds();
         let mut remaining_count = match self.repair.progress.has_unrestored_lock_loss(comparison) {
             false => thresholds.restart_peer_count(),
             true => thresholds.full_pass_peer_count(),
         };
         let (peers, rounds) = (self.shuffle_peers(), &self.repair.progress.rounds);
-        rounds.start_round(round, &peers, remaining_count);
+        rounds.start_round(round, epoch, &peers, remaining_count);
         let mut waiting = VecDeque::from_iter(peers.into_iter().map(|peer| (peer, Instant::now())));
         let is_background = matches!(round, Round::VoteWindow(_));
         let pass = &FullComparison {

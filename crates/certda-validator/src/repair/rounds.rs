@@ -1,7 +1,7 @@
 //! The peers that each round of the current full comparison still waits for, and why.
 
 use crate::completion::AwaitedVotes;
-use certda_core::{RecoveryProgress, ValidatorIndex};
+use certda_core::{Epoch, RecoveryProgress, ValidatorIndex};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -44,6 +44,7 @@ pub(super) enum PeerStatus {
 }
 
 struct Pass {
+    epoch: Epoch,
     peers: BTreeMap<ValidatorIndex, PeerStatus>,
     required_count: usize,
 }
@@ -94,12 +95,21 @@ pub(super) struct RoundProgress {
 }
 
 impl RoundProgress {
-    /// Discards the progress of `round` and of all later ones.
-    pub fn start_round(&self, round: Round, peers: &[ValidatorIndex], required_count: usize) {
+    /// The first round discards the progress of the previous comparison.
+    pub fn start_round(
+        &self,
+        round: Round,
+        epoch: Epoch,
+        peers: &[ValidatorIndex],
+        required_count: usize,
+    ) {
         let peers = BTreeMap::from_iter(peers.iter().map(|peer| (*peer, PeerStatus::Unanswered)));
         let mut passes = self.passes.lock();
-        passes.retain(|number, _| *number < round.get_number());
+        if matches!(round, Round::History) {
+            passes.clear();
+        }
         let pass = Pass {
+            epoch,
             peers,
             required_count,
         };
@@ -119,12 +129,16 @@ impl RoundProgress {
     /// Whether the round before `round` will send `peer` no further request. Each answer replaces
     /// the peer's list of undecided blobs, so the later round's answer must be the last.
     pub fn is_peer_available(&self, round: Round, peer: ValidatorIndex) -> bool {
-        let passes = self.passes.lock();
         let Round::VoteWindow(awaited) = round else {
             return true;
         };
+        let passes = self.passes.lock();
+        let epoch = passes.get(&round.get_number()).map(|pass| pass.epoch);
         (passes.get(&Round::EarlierVotes(awaited).get_number())).is_some_and(|pass| {
-            pass.peers.get(&peer) == Some(&PeerStatus::Compared) || pass.is_complete()
+            // An incomplete round of an earlier epoch is about to start again.
+            pass.is_complete()
+                || (Some(pass.epoch) == epoch
+                    && pass.peers.get(&peer) == Some(&PeerStatus::Compared))
         })
     }
 
@@ -169,8 +183,8 @@ mod tests {
         };
         let (second, third) = (Round::EarlierVotes(awaited), Round::VoteWindow(awaited));
         let progress = RoundProgress::default();
-        progress.start_round(second, &PEERS, 2);
-        progress.start_round(third, &PEERS, 2);
+        progress.start_round(second, Epoch(0), &PEERS, 2);
+        progress.start_round(third, Epoch(0), &PEERS, 2);
         progress.record_peer_status(second, PEERS[0], PeerStatus::Compared);
         (progress, second, third)
     }
@@ -182,9 +196,13 @@ mod tests {
         assert_eq!(list_available(), [true, false, false]);
         progress.record_peer_status(second, PEERS[1], PeerStatus::Compared);
         assert_eq!(list_available(), [true; 3]);
-        // A new epoch starts the round again.
-        progress.start_round(second, &PEERS, 2);
-        assert_eq!(list_available(), [false; 3]);
+    }
+
+    #[test]
+    fn the_third_round_waits_for_the_second_to_enter_a_new_epoch() {
+        let (progress, _, third) = start_rounds();
+        progress.start_round(third, Epoch(1), &PEERS, 2);
+        assert!(!progress.is_peer_available(third, PEERS[0]));
     }
 
     #[test]
