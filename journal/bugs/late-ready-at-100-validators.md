@@ -1,6 +1,6 @@
 # At 100 validators, `ready` took up to 350 s after a series of faults
 
-Found by the whole promise check on `fece9b9`, on an idle machine. **Open; no fix was attempted, and no smaller test shows it.**
+Found by the whole promise check on `fece9b9`, on an idle machine. **[Fixed](#fix) in the simulation. The whole check has not been repeated since.**
 
 **Symptom.** 100 recoveries exceeded 240 s. Writes and reads continued, and no validator lacked a sampled fragment.
 
@@ -27,11 +27,54 @@ that had restarted 65 to 90 s before such a crash, were not yet `ready`, and sta
 | 1,491 to 1,570 | Validators 35 to 68, without which 66 peers cannot be reached. The three of them that were sampled gave up about 200 blobs each after `HOLDER_TIMEOUT`; the five others at most one |
 | 1,570 to 1,590 | The third round, which is paced, and begins only after the second |
 
-Not tried: storing that a vote is undecided, so that a restart does not repeat its wait; polling at once for a peer that waits; counting a late exchange of the second round for the third.
-
 **The other violations on `fece9b9`.**
 
 | Count | What the record shows |
 |---|---|
 | 7 late writes | The five that the report lists are pipelined states that were scheduled 17 s after the crash of all validators ended. They took 10.02 to 10.05 s |
 | 1 overload | 33.5 states a second of 40, beside 33 Byzantine validators. The cause is not traced |
+
+## Fix
+
+`repair_tests/fault_series.rs` replays the second series in virtual time, with a tenth of the validators lying, three abandoning apps and one writer.
+The partition ends 201 s after the first restart, and no validator can be `ready` before that. Each figure is one deterministic run.
+
+| Seconds from the first restart until all are `ready` | 25 validators | 100 validators |
+|---|---|---|
+| Before | 263 | 281 |
+| Late ranks poll for a recovering peer | 217 | 233 |
+| The third round overlaps the second | 272 | 280 |
+| Both | 214 | 221 |
+
+The overlap alone gains nothing measurable: any change of timing changes the later uploads and their ranks, which moves the result by about 10 s.
+
+**The cause was narrower than it seemed.** A restart does not make a late rank wait for an old vote's window, since that wait follows the app's timestamp.
+It was the *new* votes, cast just before or after the crash. A late rank first polled for them after 4 + 36 + up to 15 s. That fell into the partition,
+so their `HOLDER_TIMEOUT` began only at its end. Nearly every holder has a late rank for some blob, so nearly all of them delayed their peers.
+
+**Late ranks poll for a recovering peer.** They still take their turn, 8 to 15 s after the first rank. This includes the votes of one window after the awaited
+instant, because the third round asks for those too late. If that poll is inconclusive, the next follows when the window has closed, and can be final.
+In a backlog they wait as before, since 84 more completers would prolong it. A liar that pretends to recover costs each holder one more poll for each batch of overdue votes,
+and some duplicate completions of blobs that the first 16 ranks have not finished in 8 s.
+
+*Safety.* A rank only spreads the load, and any holder may draw an early one, so no earlier argument could rest on the later poll. The rules for the outcomes are unchanged. A vote is
+settled only by a poll that began after its window closed. It is given up only after two inconclusive polls with a quorum, 60 s apart, and then it is listed as undecided, so that nobody denies its blob.
+What does change: late ranks used to give unreachable holders about 115 s by accident, and now give them the documented 60 s and their turn.
+
+**The third round overlaps the second.** It begins when the vote window has closed, at its usual pace, and asks only peers that the second round has counted, until that round ends.
+
+*Safety.* Both rounds need the same number of peers under the same conditions as before, and `ready` needs both. A peer's answer replaces its list of undecided blobs,
+so a late answer to the second round could drop a blob that the third had relied on. The order for each peer excludes that, across a change of epoch too.
+
+| Not built | Why |
+|---|---|
+| A stored record for an undecided vote | The wait is the longest over all votes, and an app that keeps abandoning always has votes that are not given up yet. The record would help only once it has stopped, and each receipt would have to revoke it durably |
+| A shorter `HOLDER_TIMEOUT`, or one that begins without a quorum | Correct holders of a hidden certificate would get less time to return |
+| No pacing for a late third round | After a crash of all, 100 validators would run it in the same second, which has [overloaded a machine](../background-work.md) |
+| Counting a late exchange of the second round for the third | Most peers are counted early, so it would save only the last few exchanges |
+
+**What remains.** A partition that begins before the holders' first polls, within about 20 s of a restart, still adds its length to the 60 s. A write lag adds up to 30 s to those 20.
+
+**A slow liar as the kth holder** (`a_slow_liar_*`) has another cause, and stays open. Its 128 blobs are completed successfully, one at a time, at the liar's pace.
+Nothing distinguishes it from a correct holder of a hidden certificate behind a slow link, so the blobs cannot be given up. Concurrent completions for one app would divide
+the 275 s by their number and multiply their memory, and the liar could answer with larger blobs.

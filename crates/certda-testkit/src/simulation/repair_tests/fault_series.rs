@@ -39,7 +39,7 @@ fn crash_validators(world: &World, indexes: std::ops::Range<u16>, downtime_s: u6
     }
 }
 
-/// Returns the time from the first restart until every correct validator is ready. A ninth of the
+/// Returns the time from the first restart until every correct validator is ready. A tenth of the
 /// validators lie, and no `2f` peers can be compared without a holder of the abandoned uploads.
 async fn measure_recovery(validator_count: u16) -> Duration {
     let group_size = validator_count.div_ceil(10);
@@ -96,7 +96,7 @@ async fn validators_are_ready_in_time_after_a_crash_of_all_and_a_partition() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "takes minutes in a release build"]
+#[ignore = "takes about four minutes"]
 async fn a_hundred_validators_are_ready_in_time_after_a_crash_of_all_and_a_partition() {
     assert!(measure_recovery(100).await <= MAX_RECOVERY_DURATION);
 }
