@@ -139,12 +139,13 @@ Its clients checked every head, block and Alt-DA read against the acknowledged w
 | All keys of epoch 0 running a rival chain, whose states were relayed | Refused. `relay-state` succeeds for a rival at or below the head, which the manual now says |
 | A thief's grants, two changes of the admin key, and five writer keys, beside stopped, wiped and new validators | No ended key wrote |
 | A rotation while stopped and in a read-only directory, an old disk with the new key, moves, and a forced recovery from the first network file | All recovered. Two running validators that swap ports on one host do not listen again until a restart |
+| The retention from 90 s to 8 s, from 8 s to 60 s to 10 s, and from 10 s to unlimited, each change with a stopped validator and then two new seats | Every block and commitment was served throughout its promise |
 | The three released networks, with every seat replaced **before** their apps synchronized | Every acknowledged block stayed. An app whose unfinished header has lost its blob then [waits](../docs/fault-model.md#what-still-waits), since each new seat adopts the lock |
 | The retired committee on its old addresses, with backups or empty disks | **418 for a valid commitment.** Fixed: see [following-epochs.md](following-epochs.md#verdicts-and-exports) |
 | The key file from before a rotation | **The intact directory counted as lost.** Fixed: see [governance.md](governance.md) |
 | A retired validator restarted beside its successor, and `network approve` with an outdated network file | It took the successor's port, and the command called the draft invalid. Both fixed |
 
-It did not try a change of the retention, or a liar in the choice of an amendment, for which the testkit has no behavior.
+It did not try a liar in the choice of an amendment, for which the testkit's process has no behavior.
 
-It also reviewed the test changes since `39248ae`. Those in `removed-tests/following-epochs.md`, `typescript-client.md` and `rebuild.md` lose no strictness; of the TypeScript ones it read only that record.
-Two exceptions of the simulation apply only to seeds with an old epoch: a view may show a state through `highest_locked_sequence`, and one stranded head ends the checks of progress and reads for all apps of that seed.
+It also reviewed the test changes since `39248ae`. One exception of the simulation was too wide: a stranded head ended the checks of progress and reads for all apps of its seed. It now exempts only that app.
+The other changes in `removed-tests/` (`following-epochs`, `epoch-changes`, `rebuild`, `typescript-client` and `contract-epochs`) lose no strictness. Of the last two, and of the repair's unit tests, it read only the record.

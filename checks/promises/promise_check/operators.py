@@ -45,8 +45,8 @@ def change_seat_keys(
         def approve_draft(operator: tuple[Command, Path]) -> None:
             command, configuration_file = operator
             options = f"--hash={draft_hash}", f"--timeout={APPROVAL_TIMEOUT_MS}ms"
-            # A validator refuses a draft that a quorum has just approved without it. Only the
-            # amendment's certificate shows whether the refusals mattered.
+            # A quorum of approvals is enough, so only the amendment's certificate shows whether
+            # a failed one mattered.
             with suppress(subprocess.CalledProcessError):
                 arguments = draft_file, f"--config={configuration_file}", *options
                 run_certda(command, "network", "approve", *arguments)

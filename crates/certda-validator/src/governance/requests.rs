@@ -51,14 +51,14 @@ impl Validator {
             self.check_next_keys(&draft).await?;
         }
         let id = draft.compute_id();
-        let status = self.get_agreement_status();
-        if status.lock == Some(id) && status.current_attempt == id.attempt {
-            // The others' approvals were a quorum, and this validator is already committing.
-            return Ok(Response::Done);
-        }
         let reports = self.collect_seat_reports().await?;
         let (keys, environment) = (self.get_keys(), self.environment.clone());
         self.update_agreement(move |state| {
+            let status = state.create_status(reports.network().epoch());
+            if status.lock == Some(id) && status.current_attempt == id.attempt {
+                // The others' approvals were a quorum, and this validator is already committing.
+                return Ok(state.clone());
+            }
             state.approve_draft(&keys.vote_key, draft, &reports, environment.now())
         })
         .await?;

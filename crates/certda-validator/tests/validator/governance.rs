@@ -313,6 +313,25 @@ async fn a_locked_validator_accepts_its_operators_approval_and_verifies_the_lock
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_approval_succeeds_if_the_lock_on_its_draft_arrives_during_the_request() {
+    let cluster = Cluster::start().await;
+    drop_requests(&cluster, |_, _, request| {
+        matches!(request, Request::Commit { .. })
+    });
+    let draft = create_draft(&cluster, 1).await;
+    let peer = cluster.nodes[&0].connect_peer(1).await;
+    let operator = cluster.nodes[&0].connect_peer(0).await;
+    let (commit, approval) = tokio::join!(
+        biased;
+        call(&peer, create_commit(&cluster, &draft)),
+        call(&operator, create_approval(&draft)),
+    );
+    assert!(matches!(commit, Response::Vote(_)), "{commit:?}");
+    assert_eq!(approval, Response::Done);
+    assert_eq!(get_agreement(&cluster, 0).approval, None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_closed_attempt_is_verified_only_if_it_clears_the_lock() {
     let cluster = Cluster::start().await;
     drop_requests(&cluster, |_, _, request| {
