@@ -36,6 +36,8 @@ export interface Certificate<S extends Subject = Subject> {
   /** The certificate's identity. For a state, the next header's `previousHeaderHash`. */
   readonly subjectHash: string;
   readonly timestampMs: bigint;
+  /** The end of the promise to store the blob, by the retention of `epoch`; undefined if unlimited. */
+  readonly retainedUntilMs: bigint | undefined;
   /** Names the committee that signed it. */
   readonly epoch: number;
   readonly signerCount: number;
@@ -46,19 +48,21 @@ export interface Certificate<S extends Subject = Subject> {
 export type StateCertificate = Certificate<StateHeader>;
 
 /** The module's JSON of a certificate. */
-export interface CertificateView extends Omit<Certificate, "subject" | "timestampMs" | "bytes"> {
+export interface CertificateView extends Omit<Certificate, "subject" | "timestampMs" | "retainedUntilMs" | "bytes"> {
   subject: Exclude<Subject, StateHeader> | (Omit<StateHeader, "sequence"> & { sequence: string });
   timestampMs: string;
+  retainedUntilMs: string | null;
   bytes: string;
 }
 
 export function createCertificate(view: CertificateView): Certificate {
-  const { subject, timestampMs, bytes } = view;
+  const { subject, timestampMs, retainedUntilMs, bytes } = view;
   return {
     ...view,
     subject:
       subject.kind === "state" ? { ...subject, sequence: BigInt(subject.sequence) } : subject,
     timestampMs: BigInt(timestampMs),
+    retainedUntilMs: retainedUntilMs === null ? undefined : BigInt(retainedUntilMs),
     bytes: hexToBytes(bytes),
   };
 }

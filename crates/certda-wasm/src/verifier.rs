@@ -115,7 +115,7 @@ fn verify_files(network: &Network, files: &[Vec<u8>], random_seed: [u8; 32]) -> 
     let create_view = |parsed: Result<Certificate, Failure>| {
         parsed?;
         let verified = results.next().expect("each item has a result")?;
-        Ok(CertificateView::new(verified, network.id()))
+        Ok(CertificateView::new(verified, network))
     };
     Response::Certificates(parsed.into_iter().map(create_view).collect())
 }
@@ -128,7 +128,7 @@ fn verify_range_proof(network: &Network, file: &[u8]) -> Result<Response, Failur
     };
     let range = proof.verify(network)?;
     Ok(Response::Range(Box::new(RangeView {
-        certificate: CertificateView::new(range.certificate, network.id()),
+        certificate: CertificateView::new(range.certificate, network),
         blob_size: range.blob_size,
         offset: range.offset,
         bytes: hex::encode(range.bytes),

@@ -101,6 +101,7 @@ pub struct CertificateView {
     subject: SubjectView,
     subject_hash: SubjectHash,
     timestamp_ms: String,
+    retained_until_ms: Option<String>,
     epoch: u16,
     signer_count: usize,
     /// The certificate file in hex.
@@ -108,15 +109,17 @@ pub struct CertificateView {
 }
 
 impl CertificateView {
-    pub fn new(certificate: Verified<Certificate>, network_id: NetworkId) -> Self {
+    pub fn new(certificate: Verified<Certificate>, network: &Network) -> Self {
+        let promise_end = network.compute_promise_end(&certificate);
         Self {
             subject: certificate.subject.into(),
             subject_hash: certificate.subject.compute_hash(),
             timestamp_ms: certificate.timestamp.0.to_string(),
+            retained_until_ms: promise_end.map(|time| time.0.to_string()),
             epoch: certificate.epoch.0,
             signer_count: certificate.signers.signer_count(),
             bytes: hex::encode(
-                Artifact::Certificate(certificate.into_inner()).to_bytes(network_id),
+                Artifact::Certificate(certificate.into_inner()).to_bytes(network.id()),
             ),
         }
     }
