@@ -19,7 +19,7 @@ test("writes, follows and replays across two amendments, from the first network 
   for (const epoch of [0, 1, 2]) {
     if (epoch > 0) await localNetwork.runLocalnet("rotate-key", String(epoch));
     const posted = await writer.postBlock(appId, epoch, Uint8Array.of(epoch), "01".repeat(32));
-    assert.equal(posted.epoch, epoch);
+    assert.deepEqual([posted.epoch, posted.retainedUntilMs], [epoch, undefined]);
     assert.deepEqual((await states.next()).value.subject, posted.subject);
     assert.deepEqual((await blocks.next()).value.bytes, Uint8Array.of(epoch));
   }

@@ -158,6 +158,13 @@ testAmendments(
 );
 testAmendments("reference", reference, (network) => network.committees.at(-1)?.hash, String);
 
+test("package: a certificate's promise ends one retention after its timestamp", () => {
+  const network = client.parseNetwork(amendmentVectors.network_toml);
+  const vector = amendmentVectors.certificates.find(({ name }) => name === "epoch_0");
+  const certificate = client.verifyCertificate(network, vector?.artifact ?? "");
+  assert.equal(certificate.retainedUntilMs, certificate.timestampMs + 86_400_000n);
+});
+
 for (const { name, n, size, offset, length, ...vector } of rangeVectors.openings) {
   test(`reference: opening ${name} gives the blob's bytes`, () => {
     const blob = blake3(encodeU64(BigInt(size)), { dkLen: size });

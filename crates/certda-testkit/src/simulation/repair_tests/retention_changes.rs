@@ -6,8 +6,7 @@ use super::epoch_changes::{
 };
 use super::*;
 use crate::simulation::epochs::{SeatEvent, certify_retention};
-use crate::simulation::request_filter::filter_requests;
-use certda_core::{Certificate, Epoch};
+use certda_core::{Certificate, Epoch, Subject};
 
 const SEATS: [ValidatorIndex; 4] = [V0, V1, V2, V3];
 const SHORT: Duration = Duration::from_secs(20);
@@ -77,9 +76,8 @@ async fn a_longer_retention_keeps_new_blocks_and_leaves_deleted_ones_expired() {
         let (_process, writer) = create_writer(&world);
         let deleted = post_block(&writer, 0).await;
         sleep(SHORT + DELETION_DELAY).await;
-        post_block(&writer, 1).await;
         change_retention(&world, retention).await;
-        let kept = post_block(&writer, 2).await;
+        let kept = post_block(&writer, 1).await;
         assert_eq!(kept.epoch, Epoch(1));
         sleep(SHORT + DELETION_DELAY).await;
         assert_deleted(&world, &deleted).await;
@@ -275,27 +273,42 @@ async fn a_wrong_clock_does_not_end_the_longer_retention_early() {
     finish_test(&world);
 }
 
-/// Either block may have a certificate of epoch 0, and the validators still keep both.
+/// Without its peers' clocks, the validator cannot record when the earlier epoch ended.
 #[tokio::test(start_paused = true)]
-async fn an_unreadable_block_is_not_reported_as_expired_within_an_earlier_promise() {
+async fn a_validator_that_starts_alone_in_a_shorter_epoch_deletes_nothing_early() {
     let world = start_with_retention(LONG).await;
-    let (process, writer) = create_writer(&world);
-    let earlier = post_block(&writer, 0).await;
+    let (_process, writer) = create_writer(&world);
+    let kept = post_block(&writer, 0).await;
+    stop_seat(&world, V0, Duration::from_secs(1));
+    world.block_links(&[0], &[1, 2, 3], MEDIUM);
+    world.block_links(&[1, 2, 3], &[0], MEDIUM);
     change_retention(&world, Some(SHORT)).await;
-    let later = post_block(&writer, 1).await;
-    sleep(2 * SHORT).await;
-    let client = filter_requests(world.create_client(&process, None), |_, request| {
-        !matches!(request, Request::GetFragments { .. })
-    });
-    let reader = Reader::new(client);
-    for (sequence, certificate) in (0..).zip([earlier, later]) {
-        let result = reader
-            .get_block(certificate.subject.app_id(), sequence)
-            .await;
-        assert!(
-            matches!(result, Err(ReadError::Unavailable { .. })),
-            "{result:?}"
-        );
+    world.cluster.lock().get_node(V0).network_file = world.epochs.network.get_latest();
+    sleep(SHORT + DELETION_DELAY).await;
+    assert_eq!(get_seat_status(&world, V0).unwrap().epoch, Epoch(1));
+    assert_eq!(list_holders(&world, kept.subject.blob_id()).await, SEATS);
+    finish_test(&world);
+}
+
+/// No validator has the blob. The one of epoch 1 may also have a hidden certificate of epoch 0.
+#[tokio::test(start_paused = true)]
+async fn a_lost_blob_is_not_reported_as_expired_within_an_earlier_promise() {
+    let world = start_with_retention(LONG).await;
+    let (app_id, blob_id, timestamp) = (AppId::ZERO, BlobId::ZERO, world.read_true_time());
+    change_retention(&world, Some(SHORT)).await;
+    let reader = create_reader(&world);
+    for (duration, is_expired) in [(2 * SHORT, false), (LONG, true)] {
+        sleep(duration).await;
+        for epoch in [Epoch(0), Epoch(1)] {
+            let subject = Subject::Blob { app_id, blob_id };
+            let certificate = world.epochs.sign_certificate(epoch, subject, timestamp);
+            let certificate = certificate.verify(&world.epochs.network).unwrap();
+            match reader.get_certified_blob(&certificate).await {
+                Err(ReadError::Expired { .. }) if is_expired => {}
+                Err(ReadError::Unavailable { .. }) if !is_expired => {}
+                result => panic!("epoch {epoch} after {duration:?}: {result:?}"),
+            }
+        }
     }
     finish_test(&world);
 }
