@@ -48,7 +48,10 @@ export interface Certificate<S extends Subject = Subject> {
 export type StateCertificate = Certificate<StateHeader>;
 
 /** The module's JSON of a certificate. */
-export interface CertificateView extends Omit<Certificate, "subject" | "timestampMs" | "retainedUntilMs" | "bytes"> {
+export interface CertificateView extends Omit<
+  Certificate,
+  "subject" | "timestampMs" | "retainedUntilMs" | "bytes"
+> {
   subject: Exclude<Subject, StateHeader> | (Omit<StateHeader, "sequence"> & { sequence: string });
   timestampMs: string;
   retainedUntilMs: string | null;

@@ -10,12 +10,16 @@ import { ByteReader, encodeU64 } from "./reference/encoding.js";
 import * as reference from "./reference/index.js";
 import { readOpening, verifyOpening } from "./reference/range-proof.js";
 
+/** The reference does not read the retention. */
+type Certificate = Omit<client.Certificate, "retainedUntilMs">;
+type ProvenRange = Omit<client.ProvenRange, "certificate"> & { certificate: Certificate };
+
 interface Implementation<N extends { id: string }> {
   VerificationError: new (reason: never, message: string) => Error;
   parseNetwork: (text: string) => N;
   applyAmendments: (network: N, amendments: string[]) => N;
-  verifyCertificate: (network: N, file: Uint8Array | string) => client.Certificate;
-  verifyRangeProof: (network: N, file: string) => client.ProvenRange;
+  verifyCertificate: (network: N, file: Uint8Array | string) => Certificate;
+  verifyRangeProof: (network: N, file: string) => ProvenRange;
 }
 
 const toml = vectors.network_toml;
