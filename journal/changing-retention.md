@@ -31,3 +31,10 @@ About 60 places read the retention. They ask four different questions, and each 
 - A lock has no epoch, so `is_vote_expired` goes by the amendments' timestamps. A lock from while a longer retention was certified and hidden reads as pending until that retention ends.
 - An app's allowance for repair accumulates for the longest retention that the validator knew at its start. A restart updates it.
 - The promise check on real processes draws no change of the retention.
+
+## Tests
+
+`repair_tests/retention_changes.rs` has 11 scenarios in virtual time, which catch nine mutations. Seeds 380,000 to 381,199 change the retention, and pass.
+Three mutations survived the first scenarios. In one the reader timed out before it judged expiry, in one a later stored state was the evidence for expiry,
+and in one the validator recorded the epoch's end before anything could expire. A tenth, dating the end by the own clock, survives and has no patch:
+a validator whose clock is far behind does not count its inventory as compared, and so records nothing.
