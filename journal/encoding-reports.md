@@ -37,5 +37,5 @@ On real processes (a debug build on one busy machine), `certda audit certify-inv
 
 ## What remains
 
-The delay grows with an attacker's addresses. By calculation, 1,000 sources that name blobs of 64 MiB delay a report by 4.4 hours, and 16,384 keep it out. Uploading the proof, or a
-priority for admitted apps, would remove that. The effect of a report flood on the latency of writes was not measured.
+The delay grows with an attacker's addresses. By calculation, 1,000 sources that name blobs of 64 MiB delay a report by 4.4 hours, and 16,384 keep it out. Uploading the proof would remove that.
+Admitted apps now have a second queue, at the same rate, so an auditor with any app's directory waits only for other apps, whose number the admin decides. The effect of a report flood on the latency of writes was not measured.

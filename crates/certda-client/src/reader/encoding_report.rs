@@ -19,6 +19,9 @@ impl Reader {
     ///
     /// The validators find the proof again, so nothing is uploaded. They go on after the timeout,
     /// which gives [`ReadError::Unavailable`]: call this again.
+    ///
+    /// False reports from many addresses can delay it for good, unless a [`Writer`](crate::Writer) of any
+    /// admitted app is open on the same client.
     pub async fn certify_invalid_encoding(
         &self,
         proof: &Verified<InvalidEncodingProof>,

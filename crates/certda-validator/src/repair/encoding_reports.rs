@@ -7,6 +7,7 @@
 //!   another proof, which all validators download and store, so usually only the first may act.
 //! - A validator checks one blob at a time, at a fixed rate, in the order of the reports.
 //! - Each source has one report waiting, so false ones delay a true one by one check for each source.
+//! - Anyone can have many addresses, so the reports of admitted apps have a queue of their own.
 
 use crate::validator::Validator;
 use certda_client::{FetchOutcome, HolderPreference};
@@ -33,6 +34,21 @@ const BYTES_PER_READ_TIMEOUT: u64 = 8 << 20;
 
 #[derive(Default)]
 pub(super) struct EncodingReports {
+    anonymous: ReportQueue,
+    authenticated: ReportQueue,
+}
+
+impl EncodingReports {
+    fn select_queue(&self, source: ConnectionOwner) -> &ReportQueue {
+        match source {
+            ConnectionOwner::Anonymous(_) => &self.anonymous,
+            ConnectionOwner::App(_) | ConnectionOwner::Peer(_) => &self.authenticated,
+        }
+    }
+}
+
+#[derive(Default)]
+struct ReportQueue {
     pending: Mutex<PendingReports>,
     /// Held during a check and the pause after it. It is granted in the order of the requests.
     check_lock: tokio::sync::Mutex<()>,
@@ -92,15 +108,16 @@ impl Validator {
             });
         }
         let size = self.estimate_certified_size(blob_id).await?;
-        let pending = &self.repair.encoding_reports.pending;
+        let pending = &self.repair.encoding_reports.select_queue(source).pending;
         if !self.is_proof_queued(blob_id) && pending.lock().insert_report(source, blob_id)? {
             let delay = CERTIFICATION_LATENCY + self.estimate_proof_transfer(size);
             let validator = self.clone();
             self.environment.spawn(async move {
                 sleep_unless_zero(delay * u32::from(fragment_index.0)).await;
+                let queue = validator.repair.encoding_reports.select_queue(source);
+                let _guard = queue.check_lock.lock().await;
                 validator.check_reported_blob(blob_id, size).await;
-                let pending = &validator.repair.encoding_reports.pending;
-                pending.lock().remove_report(source, blob_id);
+                queue.pending.lock().remove_report(source, blob_id);
             });
         }
         Ok(Response::Done)
@@ -120,7 +137,6 @@ impl Validator {
     }
 
     async fn check_reported_blob(self: &Arc<Self>, blob_id: BlobId, size: u64) {
-        let _guard = self.repair.encoding_reports.check_lock.lock().await;
         let is_unproven = matches!(self.find_obligation(blob_id).await, Ok((_, None)));
         if !is_unproven || self.is_proof_queued(blob_id) {
             return;

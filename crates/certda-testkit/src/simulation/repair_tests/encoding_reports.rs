@@ -43,7 +43,11 @@ async fn send_report(
 
 /// Reads the blob as an auditor does, and returns the time until it holds the certificate.
 async fn measure_certification(world: &Arc<World>, blob_id: BlobId) -> Duration {
-    let reader = Reader::new(create_client(world).with_timeout(Duration::from_secs(120)));
+    measure_certification_with(create_client(world), blob_id).await
+}
+
+async fn measure_certification_with(client: Client, blob_id: BlobId) -> Duration {
+    let reader = Reader::new(client.with_timeout(Duration::from_secs(120)));
     let Err(ReadError::InvalidEncoding { proof, .. }) = reader.get_blob(blob_id).await else {
         panic!("blob {blob_id} is not an invalid encoding");
     };
@@ -166,9 +170,7 @@ async fn false_reports_are_paced_and_delay_a_true_one_by_one_check_for_each_sour
 }
 
 /// Each source keeps one false report waiting at every validator that takes the true one.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: false reports delay a true one")]
-async fn known_issue_false_reports_from_many_addresses_delay_a_challenge() {
+async fn measure_certification_in_a_flood(is_authenticated: bool) -> Duration {
     const SOURCE_COUNT: usize = 96;
     let world = start_network(None).await;
     let app = create_app(&world);
@@ -195,9 +197,31 @@ async fn known_issue_false_reports_from_many_addresses_delay_a_challenge() {
     });
     let floods: Vec<_> = floods.collect();
     sleep(Duration::from_secs(2)).await;
-    let duration = measure_certification(&world, invalid_id).await;
+    // The flood's sources can name the invalid blob too, to leave it at the end of their queue.
+    for holder in list_holders(invalid_id) {
+        (send_report(&create_client(&world), holder, invalid_id).await).unwrap();
+    }
+    let auditor = create_app(&world);
+    let client = match is_authenticated {
+        true => auditor.client.clone(),
+        false => create_client(&world),
+    };
+    let duration = measure_certification_with(client, invalid_id).await;
     floods.iter().for_each(|flood| flood.abort());
     finish_test(&world);
+    duration
+}
+
+#[tokio::test(start_paused = true)]
+async fn false_reports_from_many_addresses_do_not_delay_the_report_of_an_admitted_app() {
+    let duration = measure_certification_in_a_flood(true).await;
+    assert!(duration <= Duration::from_secs(5), "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: false reports delay a true one")]
+async fn known_issue_false_reports_from_many_addresses_delay_a_challenge() {
+    let duration = measure_certification_in_a_flood(false).await;
     assert!(
         duration <= Duration::from_secs(5),
         "known issue: false reports delay a true one: {duration:?}"

@@ -3,7 +3,7 @@
 use crate::commands::certificate_summary::report_certificate;
 use crate::exit::ExitReason;
 use crate::input::is_standard_stream;
-use crate::options::GlobalOptions;
+use crate::options::{GlobalOptions, open_writer};
 use crate::output::{check_output, write_output};
 use anyhow::{Context, Result, bail};
 use certda_client::{ReadError, Reader};
@@ -47,6 +47,11 @@ pub async fn run_certify_invalid(
         check_output(path, &[options.network.as_deref()])?;
     }
 
+    // It proves the app's key on the client's connections, so no anonymous report delays this one.
+    let _writer = match &options.app_dir {
+        Some(directory) => Some(open_writer(client.clone(), directory, None).await?),
+        None => None,
+    };
     let reader = Reader::new(client);
     let result = match (arguments.app_id.zip(arguments.sequence), arguments.blob_id) {
         (Some((app_id, sequence)), _) => {
