@@ -249,6 +249,47 @@ async fn leaked_keys_forge_no_state_and_no_timestamp_below_the_head() {
     }
 }
 
+/// The liars store the head's subject and timestamp as a certificate of epoch 1, which has no retention.
+fn forge_epoch_of_head() -> Epochs {
+    let epochs = Epochs::new(Some(RETENTION));
+    let (first, head) = (&epochs.network.network, &epochs.states[2]);
+    let amendment = Amendment {
+        retention_ms: None,
+        ..first.create_amendment().unwrap()
+    };
+    let certified = testing::certify_amendment(first, amendment);
+    let second = Arc::new(first.apply_amendments([certified]).unwrap());
+    let forged = testing::certify_statement(&second, head.subject, head.timestamp);
+    (epochs.seats.lock().networks).fill(advance_epochs(&second, 2));
+    epochs.network.set_behavior(3..10, DISTANT);
+    epochs.network.update_validators(LIARS, |own| {
+        own.apps.get_mut(&epochs.app_id).unwrap().head = None;
+        own.store_certificate(&forged);
+    });
+    epochs
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaked_keys_forge_no_epoch_of_a_head() {
+    let epochs = forge_epoch_of_head();
+    let head = epochs.create_reader().get_head(epochs.app_id).await;
+    assert_eq!(head.unwrap(), epochs.states[2]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a state has the promise of another epoch")]
+async fn known_issue_leaked_keys_forge_the_epoch_of_a_state() {
+    let epochs = forge_epoch_of_head();
+    for _ in 0..20 {
+        let state = epochs.create_reader().get_state(epochs.app_id, 2).await;
+        assert_eq!(
+            state.unwrap().epoch,
+            Epoch::FIRST,
+            "known issue: a state has the promise of another epoch"
+        );
+    }
+}
+
 /// Validator 3 alone has the certificate, which has ended its lock. With it, seven validators answer.
 #[tokio::test(start_paused = true)]
 async fn an_answer_with_an_unconfirmed_head_does_not_count() {

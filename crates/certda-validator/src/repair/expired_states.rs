@@ -4,7 +4,7 @@
 use crate::peers::{PEER_TIMEOUT, PeerError};
 use crate::validator::Validator;
 use certda_core::{
-    AcceptedCertificate, AppId, CertificateClaim, Request, Response, ValidatorIndex,
+    AcceptedCertificate, AppId, Certificate, CertificateClaim, Request, Response, ValidatorIndex,
 };
 use certda_net::JobClass;
 use certda_store::Store;
@@ -94,6 +94,8 @@ impl Validator {
         let verified = verified.map_err(|_| PeerError::UnexpectedResponse)?;
         let accepted = match AcceptedCertificate::from_recent(&self.network, verified) {
             Ok(accepted) => Some(accepted),
+            // The poll proves only the expiry of the sequence, and readers count the stored header.
+            Err(old) if !self.is_in_own_chain(old.certificate()).await? => None,
             Err(old) => {
                 let poll = self.confirm_certificates(
                     vec![old],
@@ -108,5 +110,17 @@ impl Validator {
         };
         let record = move |store: &Store| store.record_expired_state(&state);
         Ok(self.run_on_store(JobClass::Background, record).await?)
+    }
+
+    /// Whether the head or a stored state has the header of `certificate`, or is its successor.
+    async fn is_in_own_chain(&self, certificate: &Certificate) -> Result<bool, PeerError> {
+        let Some(&header) = certificate.subject.state_header() else {
+            return Ok(false);
+        };
+        let read = move |store: &Store| store.read_states(header.app_id, header.sequence, 2);
+        let mut states = self.run_on_store(JobClass::Background, read).await?;
+        states.extend(self.log.lock_app(header.app_id).head.clone());
+        let mut headers = states.iter().filter_map(|own| own.subject.state_header());
+        Ok(headers.any(|own| *own == header || own.is_successor_of(Some(&header))))
     }
 }

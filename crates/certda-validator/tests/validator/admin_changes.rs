@@ -124,3 +124,26 @@ async fn a_grant_of_the_new_key_outranks_a_kept_one_with_any_serial_number() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a liar adds apps with an earlier admin key")]
+async fn known_issue_a_leaked_earlier_admin_key_adds_revoked_apps() {
+    let cluster = Cluster::start().await;
+    replace_admin(&cluster, &cluster.connect_app(0).await.grant).await;
+    let (admin_key, liar) = (create_admin_key(), cluster.nodes[&0].connect_peer(3).await);
+    for seed in 100..200 {
+        let (app_id, blob_id) = (AppId([seed; 32]), BlobId::ZERO);
+        let grant = sign_grant(&cluster, &admin_key, app_id, 0, Quota::default());
+        let request = Request::GetClaim {
+            grant: Box::new(grant),
+            delegation: None,
+            subject: Box::new(Subject::Blob { app_id, blob_id }),
+        };
+        call(&liar, request).await;
+    }
+    let app_count = cluster.nodes[&0].validator.get_status().app_count;
+    assert_eq!(
+        app_count, 1,
+        "known issue: a liar adds apps with an earlier admin key"
+    );
+}

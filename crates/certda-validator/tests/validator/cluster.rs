@@ -96,9 +96,13 @@ pub struct Cluster {
 impl Cluster {
     /// Returns once no validator waits for another any more.
     pub async fn start() -> Self {
+        Self::start_with_parameters(Parameters::default()).await
+    }
+
+    pub async fn start_with_parameters(parameters: Parameters) -> Self {
         let mut cluster = Self {
             nodes: BTreeMap::new(),
-            network: create_network(VALIDATOR_COUNT, Parameters::default()),
+            network: create_network(VALIDATOR_COUNT, parameters),
             started_at: Instant::now(),
             links: Arc::default(),
         };

@@ -16,6 +16,7 @@ mod intent_completion;
 mod intent_recovery;
 mod intents;
 mod inventory;
+mod leaked_keys;
 mod proofs;
 mod quotas;
 mod repair_permits;
