@@ -38,6 +38,7 @@ at its own time. [docs/](../docs) describes the present.
 | [governance.md](governance.md) | How validators and operators certify an amendment, and what a new admin key does to grants |
 | [changing-epochs.md](changing-epochs.md) | How a running validator changes its epoch, and where that differs from the rules |
 | [changing-retention.md](changing-retention.md) | What validators keep, and readers report, when an amendment changes the retention |
+| [epoch-review.md](epoch-review.md) | An independent review of old certificates, the retention, discarded grants and the probes |
 | [epochs.md](epochs.md) | Changing the committee, and ending a key: the rules and their models |
 | [writer-keys.md](writer-keys.md) | Delegating to a replaceable key, with no change of the stored formats |
 

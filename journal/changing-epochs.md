@@ -3,7 +3,7 @@
 ## Problem
 
 [epochs.md](epochs.md) specifies the change (H1 to H8). This file records how validators implement it, in `certda-validator/src/epochs/`, and where they differ.
-The differences have had no independent review, and the models do not include them. The simulation does.
+The differences have had [one independent review](epoch-review.md), and the models do not include them. The simulation does.
 
 ## Where the code differs from the rules
 
