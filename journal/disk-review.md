@@ -9,7 +9,7 @@ blobs from only `k` validators. The steps were those of the runbook, without sys
 
 | Scenario | n | Checks after `ready` | Blobs read from `k` |
 |---|---|---|---|
-| Every disk of every validator replaced in turn | 4, 7, 10 | 16, 28, 40 | 1,516, 2,581, 3,528 |
+| Every disk of every validator replaced in turn | 4, 7, 10 | 16, 28, 40 | 1,516, 2,581, 3,614 |
 | A directory emptied, another validator's, an old copy, linked twice, nested, read-only, full, with foreign files, unlisted and listed again. Old data beside current directories, and the reverse. A lost index with a lost directory. 25 kills around a retirement | 4 | 19 | 3,688 |
 | A retention of 60 s: expiry while a directory is away, 50 kills after a recovery, 40 unmounts | 5 | 11 | 575 |
 | Rebuilds beside two liars, of seven kinds, and three invalid encodings | 10 | 4 | 399 |
@@ -17,8 +17,8 @@ blobs from only `k` validators. The steps were those of the runbook, without sys
 | Zeroed sectors, kills during a repair, and a kill of all validators with one lost directory | 4 | 4 | 1,012 |
 | A gateway with 900 apps: restarts, revocations, new grants and delegations, of apps with and without an earlier write | 4 | 1 | 899, a fifth |
 
-No confirmed blob was lost, no answer was wrong, and no write failed but those of revoked and replaced keys. The 40 checks at n = 10 show only that a
-fragment was served: the checker then expected the wrong fragment index. That run's audit found all 10 holders of every blob.
+No confirmed blob was lost, no answer was wrong, and no write failed but those of revoked and replaced keys.
+The replacements at n = 10 ran after the fixes below, and the other runs before them. The second and third rows were repeated afterwards.
 
 ## Faults
 
@@ -35,4 +35,4 @@ All five came from reading the code. Each has a test in `tests/store` that faile
 ## What remains
 
 - A copy of a segment directory is not verified at the start, so the scrub is the first to find its zeroed sectors. The runbook now has `--recover` for that.
-- With all disks mounted elsewhere and `--recover` given, or with no segment directory, a run on an empty mount point is still recorded nowhere.
+- With `--recover` and all disks unmounted, or with no segment directory, a run on an empty mount point is still recorded nowhere.
