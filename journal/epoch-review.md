@@ -20,7 +20,7 @@ It found no way to move a head to a false header, and none to lose certified dat
   A state whose old head was unconfirmed in its 1 s also counts as merged. Anti-entropy then brings that head, and the skipped locks are not binding.
 - **The probes** wait for q answers, so f liars can delay one only to the slowest correct validator. A probe that times out in an outage does not raise the backoff, and one that spans its end raises it to about the timeout or doubles it.
   By calculation, liars that are near and ignore `Ping` make probes look slow, since the base is the qth round trip of all connections. Each slow probe doubles the backoff, and widens the limit by a third.
-  If the slowest correct validator is 300 ms beyond the base, that takes 2 probes with the default timeout. With a timeout of 5 s it takes 8, and writes are refused for up to about a minute. This was not run.
+  If the slowest correct validator is 300 ms beyond the base, that takes 2 probes with the default timeout. With a timeout of 5 s it takes 8, and writes are refused for up to about a minute. A test then reproduced the slow probes, and the base is now that of the validators that answered.
 
 ## Changed tests
 

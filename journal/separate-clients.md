@@ -78,7 +78,7 @@ On the third machines, 3,000 apps with shared connections were all certified, wi
 ### The base latency
 
 Slower machines, without IFMA, still collapsed with that code: about 450 blocks a second after 10 s, and 1,343 in all with two calls. In every run the probes had settled far above their limit, at about the latency of an app's first request.
-That request includes the handshakes of a connection storm, and was the least that the app had ever seen, so it passed for the distance. The base is now TCP's minimum round-trip time to a quorum, which no queue in a process affects.
+That request includes the handshakes of a connection storm, and was the least that the app had ever seen, so it passed for the distance. The base is now TCP's minimum round-trip time to the validators that answered, which no queue in a process affects.
 
 | One run each, on further machines; 3,000 offered | Certified a second, in the last 15 s | Below half of that until second | Timed out, of 120,000 |
 |---|---|---|---|

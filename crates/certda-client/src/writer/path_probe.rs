@@ -105,14 +105,13 @@ impl ProbeSchedule {
     }
 }
 
-/// `None` unless the transport knows the round-trip times of a quorum.
-fn find_quorum_round_trip_time(context: &Context) -> Option<Duration> {
-    let (thresholds, transport) = (context.thresholds(), &context.client.transport);
-    let mut times: Vec<_> = (thresholds.validator_indexes())
-        .filter_map(|validator| transport.get_min_round_trip_time(validator))
-        .collect();
-    times.sort_unstable();
-    times.get(thresholds.quorum() - 1).copied()
+/// The round-trip time to the most distant validator that has answered `probe`. Nearer ones may be silent.
+fn find_quorum_round_trip_time(context: &Context, probe: &Exchange) -> Option<Duration> {
+    let unanswered = probe.collector().list_unanswered();
+    (context.thresholds().validator_indexes())
+        .filter(|validator| unanswered.binary_search(validator).is_err())
+        .filter_map(|validator| context.client.transport.get_min_round_trip_time(validator))
+        .max()
 }
 
 /// Returns once an upload may start, or refuses it.
@@ -139,7 +138,7 @@ pub(super) async fn wait_for_short_queue(
         let min_latency =
             (context.observations.lock().fast_quorum_wait).record_quorum_latency(latency);
         // An app that starts into an overload has never seen a request without a queue.
-        let min_latency = find_quorum_round_trip_time(context).unwrap_or(min_latency);
+        let min_latency = find_quorum_round_trip_time(context, &probe).unwrap_or(min_latency);
         let max_latency =
             (min_latency / 8 * 9 + current.max_queueing).min(timeout / BLOCK_ROUND_TRIP_COUNT);
         let is_slow = latency > max_latency;

@@ -83,6 +83,7 @@ impl Cluster {
             keys: testing::create_validator_keys(u8::try_from(index).unwrap()),
             fault: None,
             round_trip: ROUND_TRIP,
+            min_round_trip: None,
             download_duration: Duration::ZERO,
             service_duration: Duration::ZERO,
             busy_until: Instant::now(),
@@ -422,6 +423,12 @@ impl Transport for Connection {
 
     fn notify(&self, index: ValidatorIndex, request: &Request) {
         drop(self.call(index, request));
+    }
+
+    fn get_min_round_trip_time(&self, validator: ValidatorIndex) -> Option<Duration> {
+        self.cluster
+            .get_validator(validator.to_usize())
+            .min_round_trip
     }
 
     fn received_bytes(&self) -> u64 {

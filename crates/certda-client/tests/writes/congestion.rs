@@ -222,6 +222,24 @@ async fn a_standing_queue_at_the_quorum_starts_the_probes_although_other_validat
 }
 
 #[tokio::test(start_paused = true)]
+async fn near_validators_that_stay_silent_do_not_make_a_distant_quorum_look_like_a_queue() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    cluster.map_validators(5..7, |validator| validator.round_trip = SECOND);
+    cluster.map_validators(ALL, |own| own.min_round_trip = Some(own.round_trip));
+    cluster.set_fault(ALL, Fault::Silent);
+    writer.post_blob(create_block(0)).await.unwrap_err();
+    cluster.clear_faults();
+    cluster.set_fault(0..2, Fault::Silent);
+    for block_number in 1..10 {
+        let started_at = Instant::now();
+        writer.post_blob(create_block(block_number)).await.unwrap();
+        assert!(started_at.elapsed() < 3 * SECOND);
+    }
+    assert!(cluster.get_validator(6).requests.contains(&Request::Ping));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_outage_causes_no_backoff_and_its_probes_end() {
     for is_two_call in [false, true] {
         let cluster = Cluster::new();

@@ -33,6 +33,8 @@ pub struct Validator {
     pub keys: ValidatorKeys,
     pub fault: Option<Fault>,
     pub round_trip: Duration,
+    /// What the transport reports, without any queue.
+    pub min_round_trip: Option<Duration>,
     /// Added to the round trip of a request for fragments.
     pub download_duration: Duration,
     /// Of each proposal and intent, which wait in one queue.
