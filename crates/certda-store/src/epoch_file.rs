@@ -11,6 +11,7 @@ use certda_core::{
     AppId, CertifiedAmendment, Epoch, EpochEndTimes, MAX_NETWORK_FILE_BYTES, NetworkId,
 };
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 
 const EPOCH_FILE: &str = "epochs";
 const TEMPORARY_EPOCH_FILE: &str = "epochs.tmp";
@@ -62,10 +63,14 @@ impl Store {
         self.mark.lock().epoch
     }
 
-    /// Records that an epoch file with `epoch` is durable.
+    /// Records that an epoch file with `epoch` is durable, and that the store has its retention schedule.
+    /// The marked epoch never decreases, and nothing expires until `epoch` has reached it.
     pub fn mark_epoch(&self, epoch: Epoch) -> Result<(), StoreError> {
         let mut mark = self.mark.lock();
-        if mark.epoch != epoch {
+        if mark.epoch <= epoch {
+            self.is_schedule_stale.store(false, Ordering::Release);
+        }
+        if mark.epoch < epoch {
             (mark.epoch, mark.is_saved) = (epoch, false);
             mark.save(&*self.disk)?;
         }

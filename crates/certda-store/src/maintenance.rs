@@ -12,6 +12,7 @@ use crate::log::segment::{
 use crate::log::writer::{LogAmount, MAX_BACKLOG_RECORD_COUNT};
 use crate::{Store, StoreError};
 use certda_core::Timestamp;
+use std::sync::atomic::Ordering;
 use std::{io, time::Duration};
 
 // A checkpoint costs about five syncs, and what it leaves out is replayed at a restart.
@@ -264,6 +265,9 @@ impl Store {
     }
 
     fn expire_entries(&self, now: Timestamp, interval: Duration) -> io::Result<()> {
+        if self.is_schedule_stale.load(Ordering::Acquire) {
+            return Ok(());
+        }
         let Some(schedule) = &self.get_retention_schedule() else {
             return Ok(());
         };

@@ -32,6 +32,8 @@ pub struct Store {
     pub(crate) phase: Phase,
     /// Replaced only under the lock of `maintenance`. `None` if nothing ever expires.
     pub(crate) schedule: Mutex<Option<Arc<RetentionSchedule>>>,
+    /// The mark has a later epoch than the network, so `schedule` may lack a longer retention.
+    pub(crate) is_schedule_stale: AtomicBool,
     pub(crate) log: Log,
     index: RwLock<Index>,
     /// Records are out of `Log::unfolded`, and not all in the index.
@@ -116,6 +118,7 @@ impl Store {
             owner,
             phase: Phase::new(network.thresholds(), owner.validator),
             schedule: Mutex::new(schedule.map(Arc::new)),
+            is_schedule_stale: AtomicBool::new(network.epoch() < mark.epoch),
             log: Log::new(index.progress.cursor.counts),
             maintenance: Mutex::new(Maintenance::new(&index)),
             relocation: Mutex::default(),

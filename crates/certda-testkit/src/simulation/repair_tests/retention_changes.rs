@@ -5,8 +5,10 @@ use super::epoch_changes::{
     wait_for_recovery,
 };
 use super::*;
+use crate::simulation::cluster::Loss;
 use crate::simulation::epochs::{SeatEvent, certify_retention};
 use certda_core::{Certificate, Epoch, Subject};
+use certda_store::Disk;
 
 const SEATS: [ValidatorIndex; 4] = [V0, V1, V2, V3];
 const SHORT: Duration = Duration::from_secs(20);
@@ -14,6 +16,7 @@ const MEDIUM: Duration = Duration::from_secs(100);
 const LONG: Duration = Duration::from_secs(300);
 /// From the end of a retention until every validator has deleted the data.
 const DELETION_DELAY: Duration = Duration::from_secs(30);
+const DAY_MS: i64 = 86_400_000;
 
 async fn start_with_retention(retention: Duration) -> Arc<World> {
     start_epoch_network(|scenario| scenario.parameters.retention = Some(retention)).await
@@ -256,7 +259,6 @@ async fn a_hidden_amendment_shortens_no_promise() {
 
 #[tokio::test(start_paused = true)]
 async fn a_wrong_clock_does_not_end_the_longer_retention_early() {
-    const DAY_MS: i64 = 86_400_000;
     let world = start_with_retention(LONG).await;
     let (_process, writer) = create_writer(&world);
     let kept = post_block(&writer, 0).await;
@@ -270,6 +272,24 @@ async fn a_wrong_clock_does_not_end_the_longer_retention_early() {
     post_block(&writer, 1).await;
     sleep_until_age(&world, &kept, LONG - Duration::from_secs(1)).await;
     assert_kept(&world, &kept).await;
+    finish_test(&world);
+}
+
+/// The end time is durable, so one from a clock that was ahead would outlast the clock's correction.
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_is_ahead_does_not_extend_the_longer_retention() {
+    let world = start_with_retention(LONG).await;
+    let (_process, writer) = create_writer(&world);
+    post_block(&writer, 0).await;
+    world.set_clock_error(0, DAY_MS);
+    change_retention(&world, Some(SHORT)).await;
+    sleep(SHORT).await;
+    world.set_clock_error(0, 0);
+    sleep(LONG + DELETION_DELAY).await;
+    let later = post_block(&writer, 1).await;
+    assert_kept(&world, &later).await;
+    sleep(SHORT + DELETION_DELAY).await;
+    assert_deleted(&world, &later).await;
     finish_test(&world);
 }
 
@@ -287,6 +307,34 @@ async fn a_validator_that_starts_alone_in_a_shorter_epoch_deletes_nothing_early(
     sleep(SHORT + DELETION_DELAY).await;
     assert_eq!(get_seat_status(&world, V0).unwrap().epoch, Epoch(1));
     assert_eq!(list_holders(&world, kept.subject.blob_id()).await, SEATS);
+    finish_test(&world);
+}
+
+/// The network file has epoch 0, and no peer can send the amendment. The second start reads the epoch
+/// file that the first one wrote.
+#[tokio::test(start_paused = true)]
+async fn a_validator_without_its_epoch_file_deletes_nothing_by_the_first_retention() {
+    let world = start_with_retention(SHORT).await;
+    let (_process, writer) = create_writer(&world);
+    change_retention(&world, Some(LONG)).await;
+    let kept = post_block(&writer, 0).await;
+    let isolation = 2 * (SHORT + DELETION_DELAY);
+    world.block_links(&[0], &[1, 2, 3], isolation + SHORT);
+    world.block_links(&[1, 2, 3], &[0], isolation + SHORT);
+    sleep(Duration::from_secs(1)).await;
+    let disk = world.cluster.lock().get_node(V0).disk.clone();
+    assert!(world.cluster.lock().reserve_loss(V0, Loss::Detected, 1));
+    disk.remove_file("epochs").unwrap();
+    for _ in 0..2 {
+        stop_seat(&world, V0, Duration::ZERO);
+        sleep(isolation / 2).await;
+        assert_eq!(get_seat_status(&world, V0).unwrap().epoch, Epoch::FIRST);
+        assert_eq!(list_holders(&world, kept.subject.blob_id()).await, SEATS);
+    }
+    sleep(SHORT).await;
+    wait_for_recovery(&world, V0).await;
+    sleep(LONG).await;
+    assert_deleted(&world, &kept).await;
     finish_test(&world);
 }
 
