@@ -333,6 +333,8 @@ async fn a_validator_without_its_epoch_file_deletes_nothing_by_the_first_retenti
     }
     sleep(SHORT).await;
     wait_for_recovery(&world, V0).await;
+    // The expiry clock stood still, as during a downtime. A certificate advances it.
+    post_block(&writer, 1).await;
     sleep(LONG).await;
     assert_deleted(&world, &kept).await;
     finish_test(&world);
