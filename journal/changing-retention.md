@@ -36,5 +36,26 @@ About 60 places read the retention. They ask four different questions, and each 
 
 `repair_tests/retention_changes.rs` has 11 scenarios in virtual time, which catch nine mutations. Seeds 380,000 to 381,199 change the retention, and pass.
 Three mutations survived the first scenarios. In one the reader timed out before it judged expiry, in one a later stored state was the evidence for expiry,
-and in one the validator recorded the epoch's end before anything could expire. A tenth, dating the end by the own clock, survives and has no patch:
-a validator whose clock is far behind does not count its inventory as compared, and so records nothing.
+and in one the validator recorded the epoch's end before anything could expire.
+
+## An independent test
+
+**Found: a lost `epochs` file deleted promised data.** After a change from 5 s to 600 s, a validator without that file started in the epoch of its network file.
+Its peers were down, and within 7 s it had deleted its 1.5 MB of intact fragments, whose promises had over 9 minutes left. With three such validators the blocks were unreadable.
+The start also lowered the epoch in `format`, which was the only evidence. Now that epoch never decreases, and nothing expires until the validator has reached it.
+The cost: if no peer has that amendment, the validator deletes nothing, and counts each start as a lock loss, until the next one.
+With `format` lost too the deletion remains, as a known issue. Suspending expiry during every lock loss would cover it, but a full disk may need expiry in order to recover. That was not tried.
+
+**Dating the end by the own clock** survived the first scenarios, because a validator whose clock is far behind does not count its inventory as compared, and records nothing.
+The rule is needed for a clock that is ahead: the record is durable, so one day of error kept the longer retention after the clock's correction. It has a test and a patch now.
+
+Nothing else broke, on four processes with retentions of 5 to 200 s:
+
+| Runs | Check | Result |
+|---|---|---|
+| 20, of 215 s. Mostly 70, 10, 40 s and 10, 70, 10 s, with a validator down, paused, wiped, restored from a copy or replaced across each change; each index lost, with and without segment directories; all restarted just after it. Also three changes in 4 s, and a change to unlimited | Each block and Alt-DA blob read 2 s before its promise ended, or at the end of the run, through gateways with the first network file. One validator was down at the end | About 17,000 reads, all correct |
+| 2 of those | 57 exports, from `oldest` and from 0, by their counts | None omitted a promised block |
+| 2, from 5 to 200 s and back, with every fragment damaged | Blocks and commitments through gateways with the first and the latest network file | Unavailable within the promise, never expired |
+| The same 2, before the damage | An event stream and a following export across the change | All 7 blocks, and no expiry |
+
+A read needs two of four fragments, so these runs would miss an early deletion by one validator.

@@ -340,6 +340,34 @@ async fn a_validator_without_its_epoch_file_deletes_nothing_by_the_first_retenti
     finish_test(&world);
 }
 
+/// Neither file remains to show that there is a later epoch than the network file's.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the first retention deletes a promised fragment")]
+async fn known_issue_a_validator_without_its_epoch_file_and_format_mark_keeps_its_fragments() {
+    let world = start_with_retention(SHORT).await;
+    let (_process, writer) = create_writer(&world);
+    change_retention(&world, Some(LONG)).await;
+    let kept = post_block(&writer, 0).await;
+    world.block_links(&[0], &[1, 2, 3], MEDIUM);
+    world.block_links(&[1, 2, 3], &[0], MEDIUM);
+    sleep(Duration::from_secs(1)).await;
+    let disk = world.cluster.lock().get_node(V0).disk.clone();
+    assert!(world.cluster.lock().reserve_loss(V0, Loss::Detected, 1));
+    for name in ["epochs", "format"] {
+        disk.remove_file(name).unwrap();
+    }
+    stop_seat(&world, V0, Duration::ZERO);
+    sleep(SHORT / 2).await;
+    assert_eq!(list_holders(&world, kept.subject.blob_id()).await, SEATS);
+    sleep(SHORT + DELETION_DELAY).await;
+    assert_eq!(
+        list_holders(&world, kept.subject.blob_id()).await,
+        SEATS,
+        "known issue: the first retention deletes a promised fragment"
+    );
+    finish_test(&world);
+}
+
 /// No validator has the blob. The one of epoch 1 may also have a hidden certificate of epoch 0.
 #[tokio::test(start_paused = true)]
 async fn a_lost_blob_is_not_reported_as_expired_within_an_earlier_promise() {
