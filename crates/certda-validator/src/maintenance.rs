@@ -31,6 +31,9 @@ impl Validator {
             due_at = Instant::now() + CHECKPOINT_INTERVAL;
             self.log.record_maintenance_start();
             self.metrics.update_repair_rate();
+            if class == JobClass::Background && self.may_lack_longer_retention() {
+                continue;
+            }
             let (now, agreed_time) = (self.advance_deletion_time(), self.get_agreed_time());
             let elapsed = started_at.elapsed();
             let maintain = move |store: &Store| {
@@ -52,6 +55,14 @@ impl Validator {
             }
             last_error = error;
         }
+    }
+
+    /// Whether an amendment of the retention may have been lost with the locks. An agreed time ends
+    /// that, since it takes the answers of a quorum in this validator's epoch.
+    fn may_lack_longer_retention(&self) -> bool {
+        self.network.has_expiry()
+            && self.catch_up.borrow().has_lost_locks
+            && self.get_agreed_time().is_none()
     }
 
     pub(crate) async fn run_relocation(self: Arc<Self>) {

@@ -342,8 +342,7 @@ async fn a_validator_without_its_epoch_file_deletes_nothing_by_the_first_retenti
 
 /// Neither file remains to show that there is a later epoch than the network file's.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the first retention deletes a promised fragment")]
-async fn known_issue_a_validator_without_its_epoch_file_and_format_mark_keeps_its_fragments() {
+async fn a_validator_without_its_epoch_file_and_format_mark_keeps_its_fragments() {
     let world = start_with_retention(SHORT).await;
     let (_process, writer) = create_writer(&world);
     change_retention(&world, Some(LONG)).await;
@@ -363,7 +362,7 @@ async fn known_issue_a_validator_without_its_epoch_file_and_format_mark_keeps_it
     assert_eq!(
         list_holders(&world, kept.subject.blob_id()).await,
         SEATS,
-        "known issue: the first retention deletes a promised fragment"
+        "the first retention deletes a promised fragment"
     );
     finish_test(&world);
 }
