@@ -98,6 +98,8 @@ fn seeds_that_once_failed_pass() {
     assert_seeds_pass([27685, 47792].into_iter());
     // A writer that could not retrieve a certified header's blob answered `SequenceGap`.
     assert_seeds_pass([34775, 49452, 56605].into_iter());
+    // The only holder of an old head did not claim its ancestors, which a replaced key had signed.
+    assert_seeds_pass([460_217].into_iter());
     // A torn write kept a lock without its grant, and the peers rejected every catch-up answer.
     assert_seeds_pass([57563].into_iter());
     // Receipts completed a blob after one of its voters had recovered from a wipe.

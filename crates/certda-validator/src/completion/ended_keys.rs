@@ -10,7 +10,8 @@ use certda_core::{
     AppGrant, AppId, Delegation, List, Refusal, Request, Response, Subject, Timestamp,
     WriterSignature,
 };
-use certda_store::BlobStatus;
+use certda_net::JobClass;
+use certda_store::{BlobStatus, Store};
 use futures::stream::{FuturesUnordered, StreamExt};
 
 impl Validator {
@@ -39,6 +40,12 @@ impl Validator {
             return self.read_promises(vec![subject.blob_id()]).await;
         };
         let claim = self.log.lock_app(header.app_id).find_claim(header);
+        // A later head has ended the vote, and the peers may be unable to accept that head (S25).
+        let (subject, app_id, sequence) = (*subject, header.app_id, header.sequence);
+        let read_state = move |store: &Store| store.read_states(app_id, sequence, 1);
+        let stored = self.run_on_store(JobClass::Read, read_state).await?;
+        let certified = stored.iter().find(|own| own.subject == subject);
+        let claim = claim.max(certified.map(|own| own.timestamp));
         Ok(Response::Promises(List(vec![claim])))
     }
 
