@@ -47,6 +47,7 @@ at its own time. [docs/](../docs) describes the present.
 | File | Subject |
 |---|---|
 | [where-the-time-goes.md](where-the-time-goes.md) | The phases of a write on 100 machines, and the loads that break it |
+| [release-measurements.md](release-measurements.md) | Every run behind the performance page, on separate machines |
 | [write-path.md](write-path.md) | The write path on one machine |
 | [request-path.md](request-path.md) | A validator's CPU for a block: batches that adapt to the load, the allocator, shards, and the remaining profile |
 | [performance-release-0.2.md](performance-release-0.2.md) | Figures of release 0.2.0 on one machine |
