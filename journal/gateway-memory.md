@@ -57,8 +57,23 @@ windows. Restarting during an outage with 28 large logs takes the old code to 47
 
 | Resource | Limit | Beyond it |
 |---|---|---|
-| Bodies of up to 1 MiB in flight | Three quarters of `--max-buffered`, in units of 64 KiB. With several apps, each may use a quarter of that | Waits unread, in arrival order, for up to 3 × `--timeout`; then 429 |
-| Larger bodies in flight | The other quarter, or two largest bodies if `--max-buffered` holds them. With several apps, each may use half of that. Every budget and share holds at least one largest body | The same. A small body never waits for a large one |
+| Bodies of up to 1 MiB in flight | Three quarters of `--max-buffered`. With several apps, each may use a quarter of that. Blob posts leave a quarter of either to states and blocks | Waits up to 3 × `--timeout`, then 429 |
+| Larger bodies in flight | The other quarter, and at least one largest body. With several apps, each may use half | The same |
+| Blobs that a takeover or a state post retrieves, because too few validators hold them | The app's part of those budgets. While they are full, one blob of all apps uses the read budget | They are retrieved in turn |
+| Writes that wait for an earlier sequence | All but 512 of `--max-connections`, and 256 for each app. Half of the connections once others wait | 429 for the highest sequence of an app. Those that have waited longest keep theirs |
+| Writes that wait for memory, with several apps | 256 for each app, and 256 blob posts | 429 at once |
+| Chunked bodies above 1 MiB that wait for memory | Each holds 1 MiB of the small bodies' budget, and together at most half | 429 at once |
+| Event streams and reads with `wait` | Three quarters of `--max-connections`, and a quarter for those reads. A stream counts once for each 20 named apps | 429 at once |
+| An app's writes | The quota in its grant, after a burst of 6 s of bytes or 3 s of requests ([overload](../docs/sdk.md#overload)) | Waits up to half of `--timeout`, then 429 |
+| Blob reads in flight | A second budget of `--max-buffered`. Blobs above 1 MiB may use three quarters, or one largest blob | Waits up to 5 s, then 429. Client addresses take turns |
+| Downloads that last over 2 s | Keep their memory until another read waits for it. A range of blocks takes up to 45 MiB, or room for one larger block | Pause, and continue from a new read. A proof's download is closed, and so is a range whose client needs 2 s more for its frame |
+| Recently read blobs | Half of `--max-buffered` | The oldest are dropped |
+| Blob reads that found too few fragments at first | Half of the large blobs' part, and more until another read waits for it | 429 |
+| Lookups and Alt-DA certificate checks in flight | One for each MiB of `--max-buffered`. One app may use half of them, and one state or head a quarter. Those that last over 1 s share half | Waits up to 5 s, then 429 |
+| Connections | `--max-connections`, lowered with a warning if the descriptor limit leaves too few for the validators | Replace an idle one that got 429, or has had no successful write for 1 s. If there is none, replace a download. Otherwise wait in the listen backlog |
+| Request headers | 256 fields and 64 KiB, within `--client-timeout`, which also ends idle connections | 431; closed |
+| Requests whose URL and headers exceed 8 KiB | 64 reads and 64 writes, each closing its connection | 429 at once |
+| Transfer of a body or response | May fall `--client-timeout` behind a rate of 64 KiB/s | 408; closed. That also ends the event stream of a slow follower |
 
 A read reserves 256 KiB, and the blob's size from its first fragment until it is sent. Writes get their memory in sequence order.
 
@@ -79,7 +94,8 @@ The gateway derives `--max-buffered` from `--max-memory`, and prints both at its
 | Lookups | 256 KiB each |
 | Recently read blobs | Half of `--max-buffered` |
 
-With the defaults, `--max-buffered` is 352 MiB for 4 validators and 200 MiB for 100. A total that cannot hold one largest blob in each
+Without `--max-memory` and `--max-connections`, the gateway adds 96 KiB to the total for each connection beyond 4,096, up to 20,480 connections, the descriptor limit, and half of a container's limit.
+With the defaults, `--max-buffered` is 329 MiB for 4 validators and 187 MiB for 100. A total that cannot hold one largest blob in each
 budget is refused, and the message names the minimum. If that minimum is above 4 GiB, it is the default. The kernel's socket
 buffers and page cache are outside the total.
 

@@ -126,3 +126,28 @@ starting a process, checking the network file and opening 100 connections.
 The benchmark then has all 300 apps post 512 KiB a second through the gateway, open loop, for 20 s. Every run
 certified all 6,000 blocks, with a p50 of 55, 58 and 57 ms and a p99 of 111, 126 and 111 ms. One gateway with 300 apps
 has not been measured against 100 validators on other machines.
+
+## Details of the HTTP interface
+
+**The body is the whole blob.** A write gets 400 if it has `Content-Range`, `Range`, a header of a resumable upload
+protocol, a content or transfer coding other than `chunked`, or a `multipart/` type, or if it is HTTP/1.0 without
+`Content-Length`. With curl, use `-T FILE` or `--data-binary @FILE`: `-d @FILE` drops line breaks, which only a digest reveals.
+A write also gets 400 if its body does not match its `Content-MD5`, `Content-Digest`, `Repr-Digest`, `Digest` or an object store's field such as `x-amz-checksum-*`,
+or if that field has no SHA-1, SHA-256, SHA-512, MD5, CRC32, CRC32C or CRC64NVME value in base64 or hex, or is announced as a trailer and missing.
+
+**Bytes are downloads.** They are sent as `application/octet-stream` attachments with `nosniff` and a sandbox
+policy, so a browser does not render them. `ETag` is the blob id; `If-Match`, `If-None-Match`, `If-Range` and a single
+`Range` work. Concurrent and repeated requests share one verified read of the blob, which stays in memory for 5 s after the last one, and a minute at most.
+Blobs, blocks, states, proofs and Alt-DA payloads are marked immutable, so an HTTP cache can keep them longer.
+
+A client that closes its connection cancels its request, unless the write has started. A request with `Connection: close`, or of HTTP/1.0, is always answered,
+so its client may shut down its sending side.
+
+Without a token, a write is refused if it has an `Origin` header (a web page), a `Host` other than `localhost` or a loopback address (DNS rebinding), or `Forwarded`, `X-Forwarded-For` or `X-Real-IP` (a proxy).
+Basic authentication is refused with an `Origin` header, because browsers add it to other pages' forms.
+
+A directory that is invalid gets a warning and is retried. Its key, grant and token must be regular files or links to them. Of two with the same key, neither is added. The gateway
+refuses to start only if it finds app directories and can write for none.
+
+Alt-DA's overload is 429, because 503 makes some batchers fail over to Ethereum. Errors of `/get` have no body, because the OP Stack's client would leak a connection for each one.
+A gateway gives 418 only after a quorum has just accepted its network id and epoch. `/get` ignores unknown query parameters, repeated slashes and a path prefix.

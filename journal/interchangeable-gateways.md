@@ -56,3 +56,35 @@ All processes shared 32 cores with other jobs, at a load average of 25 to 100. T
 
 The last row misses the target of 100 ms. The likely cause, which was not profiled, is that the validators have not yet stored the previous
 certificate, so the takeover certifies that block again.
+
+## Parameters of the implementation
+
+A request that has reached one gateway adds no state once another has taken the app over: it gets 503 `preempted`. If the request's gateway takes the app back within 1 s of the arrival, this
+relies on the two gateways' clocks: a difference between them counts as time in transit. If it does so later, the request may also be preempted by a takeover from before its arrival.
+Only a gateway's first takeover of an app then relies on clocks, which must agree within 10 s.
+
+The gateway reads a body above 1 MiB, or of unknown length, once it has the earlier blocks, and smaller ones at once, within a quarter of their budget.
+A request waits up to `--timeout` for an earlier sequence that is still arriving, and half as long if that write got 408, 429, 503 or no response in the last 30 s.
+So the writes behind a preempted one can get 429 after half of `--timeout`, and a client should retry its whole window at the first failure.
+
+This HAProxy configuration balances by app id:
+
+```text
+defaults
+    mode http
+    timeout connect 2s
+    timeout client 3m
+    timeout server 3m            # above 4 x --timeout, and above the longest wait of a read
+
+frontend certda
+    bind 127.0.0.1:3100
+    default_backend gateways
+
+backend gateways
+    balance uri depth 3 path-only    # /v1/apps/{app_id}
+    hash-type consistent
+    option redispatch
+    option httpchk GET /ready
+    server first 10.0.0.1:3100 check
+    server second 10.0.0.2:3100 check
+```

@@ -138,7 +138,7 @@ alternating rounds in us. Three runs, at the same time on different cores.
 | Systematic read | 634, 598, 569 | 871, 890, 796 | 1,412, 1,389, 1,219 |
 | Parity read | 886, 836, 792 | 1,623, 1,821, 1,536 | 2,177, 2,384, 1,795 |
 
-The gateway's figures are in [gateway.md](../docs/gateway.md#performance).
+The gateway's figures are in [gateway.md](gateway.md#latency-of-each-interface).
 
 ## Separate machines
 

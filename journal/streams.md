@@ -60,7 +60,7 @@ Ranges do not use the cache of hot blobs: a replay would evict it.
 
 ## What remains
 
-[The figures](../docs/gateway.md#performance) are from `scripts/bench-streams`. The earlier ones at the top were not repeated beside them.
+[The figures](#measurements) are from `scripts/bench-streams`. The earlier ones at the top were not repeated beside them.
 
 - **10,000 followers of one app** add 22 to 31 ms to the p99 of writes, and 50 to 60 ms to that of the lag. The likely cause, not profiled, is that all their tasks wake at once on the threads that also run the writes.
 - **A replay of 512 KiB blocks reaches about 320 MB/s on one core, and four times that on eight.** The aim was 700 MB/s and six times. A profile on a busy machine, where a run reached 460 to 505 MB/s, had BLAKE3 at 27%,
@@ -68,3 +68,30 @@ Ranges do not use the cache of hot blobs: a replay would evict it.
 - Wrong guess: batches that fit the L3 cache would make those copies cheap. For 1,195 blocks on a busy machine, two runs each, four batches of 16 MiB took 1.46 and 1.61 s of CPU,
   three of 8 MiB 1.40 and 1.46, three of 4 MiB 1.61 and 1.89, and three of 2 MiB 2.05 and 2.43. The sizes were left as they were.
 - Listing the apps still costs a page from every validator and a pairing for each app, whatever their activity. Following does not, except that `--follow` without `--since` starts with a quorum read for each app.
+
+## Measurements
+
+`scripts/bench-streams` measures replay and followers. These are the ranges of three runs on an idle AMD EPYC machine with 32 cores, 24 of them for 100 validators on tmpfs.
+
+| `replay DIR --seconds 12` | `audit replay`, with its start-up | A range of blocks over HTTP |
+|---|---|---|
+| 2,400 blocks of 512 KiB, 1 core | 300 to 331 MB/s | 240 to 281 MB/s |
+| The same, 8 cores | 1,209 to 1,303 MB/s | 904 to 1,036 MB/s |
+| 7,200 blocks of 1 KiB, 1 core | 3,900 to 4,500 a second | 3,800 to 4,600 a second |
+| The same, 8 cores | 8,000 to 11,900 a second | 14,400 to 17,300 a second |
+
+With `followers DIR --seconds 8`, 300 apps each post 1 KiB a second through one gateway with 8 cores. The lag is from a write's response to its event.
+
+| Followers | Lag, p50 | Lag, p99 | Writes, p99 | Gateway's cores while no app writes |
+|---|---|---|---|---|
+| None | | | 35 to 37 ms | |
+| 10,000, spread over the apps | 21 to 26 ms | 44 to 47 ms | 34 to 52 ms | 0.025 to 0.029 |
+| 10,000 of one app | 53 to 56 ms | 95 to 107 ms | 57 to 67 ms | 0.022 to 0.024 |
+
+## Parameters of the implementation
+
+While the apps are idle, a subscription costs one request to each validator every 10 s. With more than 32 apps, it receives the heads of all apps that write.
+All followers of a gateway, reads with `wait` included, share one. A `wait` that ends without a state also asks a quorum, so events are cheaper for many idle followers.
+
+The id of a stream of all apps does not advance past a pending state, so a resumed stream repeats more while any app has one. `since` compares the states' timestamps,
+which an app with a slow clock sets up to `vote_window` earlier. A comment every 20 s keeps proxies from closing a stream.
