@@ -122,3 +122,18 @@ and only a call that had hardly waited could measure again. A pause of a fifth o
 
 After a latency of eight times the one before, an app's only write now starts although it has waited. The window holds only that write then, so its sample replaces the estimate before the next call is judged.
 A queue that grows suddenly costs one such write for each app.
+
+## Parameters of the implementation
+
+All writers of a `Client` share one congestion window, which limits the bytes that await a first quorum. It starts at 512 KiB and
+at least doubles with each round trip in which it is full. It shrinks when that round trip exceeds the path's minimum by an eighth plus 0.5 s, or
+takes over a fifth of the timeout (two fifths on a steady path), and it halves when more than `f` validators answer `Overloaded`.
+An app below its equal share goes first. **Give apps behind one uplink the same `Client`**, since separate ones take each other's queue for distance.
+
+An app starts probing after two uploads in a row that took over an eighth of the timeout, or after one that at most `f` validators answered within a third of it. It then has one upload in flight,
+and sends a ping before each. While pings show a queue in which an upload would take over a twelfth of the timeout, the app backs off at random, and its calls return `Overloaded`.
+Each fast ping takes a third off the backoff, until the probing ends.
+
+A block's confirmation is delayed by at most 25 ms, unless validators are queueing, and only while the last answers have recently come within that time.
+While its quota delays it, a writer asks the validators for a later grant every 10 s.
+A call without a sequence is compared with at most 1,024 states of other processes. Beyond that it needs a sequence, unless a quorum answers that it lacks the blob.
