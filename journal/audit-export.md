@@ -63,3 +63,18 @@ A power loss was not tested: the tests kill the process, and tear or truncate th
 ## Checked by the [reviews](independent-reviews.md)
 
 - **Export.** A failed write ends the replay before the next manifest. (Review 4)
+
+## Parameters of the implementation
+
+A follower gets blocks from a [subscription](../docs/sdk.md#following-apps). It asks a quorum about equivocations and pending states every 10 s, for at most 30 apps a second.
+At a signal, a follower exits with 3 if it is still in such a wait, or has not reached every state that may have been acknowledged before its start.
+A replay reads ahead by 16 MiB for each core plus 48 MiB, at most 1 GiB, and briefly more when blobs grow.
+
+With a retention, `--all` reads the chains in slices of up to 512 blocks, oldest first, so that no app's blocks expire behind another's.
+
+An expired range ends at the certificate that shows its expiry, which may be past `--to`, or before a state that is still stored. If no validator has one, the range is
+unavailable (exit code 3); continue with `--from`.
+
+A part is sealed at `--part-size`, after `--part-duration`, at 125,000 blocks, and at the end of a run. The export is synced about once a second.
+On a resumed export, a `--from` outside it or a `--to` before it is refused, and so is `--from oldest` if the export began after a retained block.
+With `--all`, a later run's higher `--from` only accepts gaps: every app continues where it ended, and a new one starts at 0.
