@@ -37,3 +37,17 @@ validators paused, a snapshot followed every 2.5 s.
 
 A wrong guess: that the quorum listing of apps fails whenever writes do. A wiped validator answers it, so the page labelled
 heads as current with two of four validators caught up. The gateway now decides by the validators' states.
+
+## Parameters of the implementation
+
+A validator syncs one block of the file `probe` every second, so a disk fault shows without traffic.
+
+| Condition | `accepts_writes` | Reported as |
+|---|---|---|
+| A failed write or a full disk | `false` | `problem` |
+| A sync takes more than 5 s | `false` | `problem` |
+| Three probes in a row take more than 250 ms | `true` | `warning` |
+| The clock is outside the allowance | `false` if writers' timestamps miss its vote window: usually from 5 s behind or 30 s ahead | `problem` |
+| An app or peer lost its only connection to the connection limit in the last minute | `true` | `problem` |
+| A peer sends requests, and cannot be reached at its address | `true` | `warning` |
+| More than f peers answer it and do not reach it, for 40 s with 4 validators or 10 minutes with 100 | `false` | `warning` |

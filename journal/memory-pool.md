@@ -40,3 +40,12 @@ synchronous call and the rule for slow uploads it grew by about 110 lines. The l
 - Slow readers from 600 addresses still starve a first large read. The share turns over about 18 fragments of 2 MiB a second, and a new address cannot be told
   from theirs. Streaming a response from the disk would end that.
 - A new connection of an app in debt for refusals is read until its own first refusal.
+
+## Parameters of the implementation
+
+Clients' buffers come from one pool with fixed shares. When a share is full, large requests wait, and connections that hold it up (moving less than a quarter of their buffered bytes a second) are closed.
+The oldest of them are spared, up to a quarter of the share, or three quarters if they would finish within 30 s. Connections that have already taken large responses get every second turn.
+
+Up to 4,096 apps that post often, or with a writer key, also get a table of 12 KiB each, which makes their signature checks faster.
+Most terms grow with `max_blob_bytes`: lower it on hosts with little memory. Under all floods at once, on 4 validators, the measured peak was below 950 MiB
+(`cargo test --release -p certda-testkit --test processes uploads_floods -- --ignored --nocapture`).

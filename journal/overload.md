@@ -300,3 +300,16 @@ Small blocks are received before their turn, within a quarter of their budget, s
 
 **Open.** Beyond its connection limit a gateway still drains a backlog at a fraction of the capacity. With sequences, two calls and a backlog longer than half of the timeout, separate clients
 certified 450 to 1,260 blocks a second, against 1,180 to 1,750 in one call. We infer that refused blobs leave gaps, which cause takeovers, and that states of blobs older than 10 s take a further round.
+
+## What a sender sees
+
+| Cause | What the validator does | What the sender sees |
+|---|---|---|
+| An app spends its saved quota at once | Spaces its proposals at 25 times its request quota: 1 ms by default | Up to 0.15 s more latency |
+| A proposal waits 4 s for its app's earlier ones | Refuses it | `overloaded` |
+| An app is over its quota | Delays its proposal by up to 0.5 s, then refuses. After 100 refusals a second it reads that app's connections more slowly | `quota_exceeded`, with the time to wait |
+| Readers are over `limits.read_*` | Shares the rate equally among kinds of read, then apps and source addresses (IPv6: a /64), then connections. A shared connection counts for its app with the fewest connections | Slower reads; `overloaded` after 2 s in a queue |
+| A connection has more than 64 fragment reads in progress | Serves them from a separate share, at three times the charge for lists. If they are lists and readers are over their rate, so are all anonymous lists from its address | Its sends block; `overloaded` after 2 s, or 30 s if it is anonymous |
+| Apps upload more large frames than their pool holds | Reads the next one when memory is free. Apps get equal bytes, so a smaller frame overtakes larger ones | Its sends block. After 8 s it connects and sends again |
+| The CPU or the disk is short (`vote_delay_seconds` rises) | Refuses nothing, and reads its connections in turn. Repair and completions [yield](../docs/repair.md#yielding-to-writes) | Higher latency. The SDK keeps fewer writes in flight, and refuses those that cannot start in time |
+| An app has 128 votes with no certificate after 4 s | Refuses its new writes until those are [resolved](../docs/repair.md#completion) | `too_many_unresolved` |
