@@ -437,7 +437,10 @@ impl Exchange {
                     self.head_claims.insert(validator, Certificate::clone(head));
                 }
             }
-            Refusal::Fenced { .. } => self.attempt.shorten_to(now + self.outdated_timeout),
+            // Validators that accepted before the key ended may be needed for `f + 1` refusals.
+            Refusal::Fenced { .. } | Refusal::Revoked | Refusal::KeyReplaced { .. } => {
+                self.attempt.shorten_to(now + self.outdated_timeout);
+            }
             Refusal::OutsideVoteWindow { validator_time } => {
                 let offset =
                     ClockOffset::from_times(context.client.environment.now(), *validator_time);

@@ -34,6 +34,41 @@ async fn the_refusal_of_a_header_is_an_unknown_outcome() {
     assert_eq!(writer.synchronize().await.unwrap(), 1);
 }
 
+/// Four validators accept, one refuses and two are down: neither a quorum nor `f + 1` refusals.
+#[tokio::test(start_paused = true)]
+async fn a_write_that_an_ended_key_interrupts_is_refused_while_f_validators_are_down() {
+    let key_replaced = Refusal::KeyReplaced { serial_number: 1 };
+    for (refusal, is_blob) in [
+        (Refusal::Revoked, false),
+        (Refusal::Revoked, true),
+        (key_replaced, false),
+    ] {
+        let cluster = Cluster::new();
+        let writer = cluster.start_writer().await;
+        cluster.set_fault(0..2, Fault::Unreachable);
+        cluster.set_fault(2..3, Fault::Refuses(refusal.clone()));
+        let post = async {
+            match is_blob {
+                true => writer.post_blob(create_block(0)).await,
+                false => post_block(&writer, 0).await,
+            }
+        };
+        let end_key = async {
+            sleep(2 * ROUND_TRIP).await;
+            cluster.set_fault(3..7, Fault::Refuses(refusal.clone()));
+        };
+        let (result, ()) = join(timeout(Duration::from_secs(4), post), end_key).await;
+        assert_matches!(
+            (refusal, result),
+            (Refusal::Revoked, Ok(Err(WriteError::Revoked)))
+                | (
+                    Refusal::KeyReplaced { .. },
+                    Ok(Err(WriteError::KeyReplaced))
+                )
+        );
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn pipelined_retries_in_an_outage_get_no_gap() {
     for backoff in [Duration::ZERO, Duration::from_secs(5)] {
