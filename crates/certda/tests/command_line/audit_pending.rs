@@ -3,7 +3,7 @@
 use crate::audit::{post_blocks, run_lines};
 use crate::forced_recovery::call_validator;
 use crate::harness::{Workspace, assert_exit_code, wait_until};
-use certda_client::read_network_file;
+use certda_client::{KeyRole, read_key_file, read_network_file};
 use certda_core::*;
 use certda_net::get_system_environment;
 use serde_json::json;
@@ -108,4 +108,38 @@ fn an_honest_app_leaves_no_evidence() {
             .count(),
         0
     );
+}
+
+/// Signs `header` with the keys of all validators, as a thief of them could.
+fn write_forged_certificate(workspace: &Workspace, name: &str, header: StateHeader) {
+    let network = read_network_file(&workspace.resolve_path("net/network.toml")).unwrap();
+    let (subject, timestamp) = (Subject::State(header), get_system_environment().now());
+    let message = VoteMessage::new(&network, &subject, timestamp);
+    let mut votes = VoteAggregator::new(network.clone(), subject, timestamp);
+    for seat in network.thresholds().validator_indexes() {
+        let path = workspace.resolve_path(&format!("net/validators/{seat}/validator.key"));
+        let keys = ValidatorKeys::from_seed(read_key_file(&path, KeyRole::Validator).unwrap());
+        votes.add_vote(seat, &message.sign(&keys.vote_key));
+    }
+    let certificate = Artifact::Certificate(votes.build_certificate().unwrap().into_inner());
+    workspace.write_file(name, certificate.to_bytes(network.id()));
+}
+
+#[test]
+fn a_relayed_rival_at_or_below_the_head_is_a_conflict() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    let app_id = workspace.get_app_id().parse().unwrap();
+    post_blocks(&workspace, 0..1);
+    workspace.run_json(&format!("head --app-id {app_id} --certificate state-0"));
+    post_blocks(&workspace, 1..2);
+    workspace.run_json(&format!("head --app-id {app_id} --certificate state-1"));
+    let first = StateHeader::new_successor(app_id, None, BlobId::ZERO, StateRoot::ZERO);
+    let second = StateHeader::new_successor(app_id, Some(&first), BlobId::ZERO, StateRoot::ZERO);
+    for rival in [first, second] {
+        let sequence = rival.sequence;
+        write_forged_certificate(&workspace, "rival", rival);
+        let message = format!("the chain has another state at sequence {sequence}");
+        workspace.assert_failure("audit relay-state rival", 6, &message);
+        workspace.run_json(&format!("audit relay-state state-{sequence}"));
+    }
 }

@@ -4,8 +4,9 @@ use crate::commands::certificate_summary::report_certificate;
 use crate::exit::ExitReason;
 use crate::input::read_current_certificate;
 use crate::options::GlobalOptions;
-use anyhow::Result;
-use certda_client::Reader;
+use anyhow::{Context, Result};
+use certda_client::{ReadError, Reader};
+use certda_core::{Certificate, StateHeader, Verified};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -21,11 +22,32 @@ pub async fn run_relay_state(
     let client = options.create_client()?;
     let network = client.network.clone();
     let certificate = read_current_certificate(&arguments.file, &client).await?;
-    if certificate.subject.state_header().is_none() {
-        let path = arguments.file.display();
+    let path = arguments.file.display();
+    let Some(header) = certificate.subject.state_header() else {
         let message = format!("{path}: expected the certificate of a state");
         return Err(ExitReason::Invalid.to_error(message));
+    };
+    let (reader, sequence) = (Reader::new(client), header.sequence);
+    reader.relay_state(&certificate).await?;
+    let stored = (read_stored_state(&reader, header).await).with_context(|| {
+        format!("{path}: relayed, but cannot compare it with the chain at sequence {sequence}")
+    })?;
+    if stored.subject != certificate.subject {
+        let message = format!("{path}: the chain has another state at sequence {sequence}");
+        return Err(ExitReason::Conflict.to_error(message));
     }
-    Reader::new(client).relay_state(&certificate).await?;
     report_certificate(options, &network, &certificate, None)
+}
+
+/// The chain's state at the sequence of `header`. A head is readable even after its expiry.
+async fn read_stored_state(
+    reader: &Reader,
+    header: &StateHeader,
+) -> Result<Verified<Certificate>, ReadError> {
+    let head = reader.get_app(header.app_id).await?.head;
+    let sequence = Some(header.sequence);
+    match head.filter(|head| head.subject.state_header().map(|own| own.sequence) == sequence) {
+        Some(head) => Ok(head),
+        None => reader.get_state(header.app_id, header.sequence).await,
+    }
 }
