@@ -144,6 +144,7 @@ at its own time. [docs/](../docs) describes the present.
 | [promise-check-completion.md](promise-check-completion.md) | The promise check for chained votes and completion |
 | [promise-check-one-machine.md](promise-check-one-machine.md) | The promise check on one machine |
 | [promise-check-switchovers.md](promise-check-switchovers.md) | The promise check for switchovers, revocations and range proofs, and its first runs on wire version 3 |
+| [promise-check-nominal-load.md](promise-check-nominal-load.md) | The promise check with 100 validators at nominal load, for release 0.3.0 |
 | [promise-check-pending-states.md](promise-check-pending-states.md) | Which pending states the promise check accepts |
 | [load-generator.md](load-generator.md) | The load generator |
 | [newcomer-check.md](newcomer-check.md) | Following the docs as a new user |

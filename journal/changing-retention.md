@@ -30,7 +30,6 @@ About 60 places read the retention. They ask four different questions, and each 
 
 - A lock has no epoch, so `is_vote_expired` goes by the amendments' timestamps. A lock from while a longer retention was certified and hidden reads as pending until that retention ends.
 - An app's allowance for repair accumulates for the longest retention that the validator knew at its start. A restart updates it.
-- The promise check on real processes draws no change of the retention.
 
 ## Tests
 

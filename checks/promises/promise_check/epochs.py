@@ -21,6 +21,9 @@ def check_amendments(history: History) -> Iterator[Violation]:
             change.kind == REPLACED_OPERATOR_KIND and seats != change.validators
         ):
             yield Violation(f"epoch {epoch} changes the seats {seats} after {change}")
+        previous_retention_ms = history.verifier.committees[epoch - 1].retention_ms
+        if committee.retention_ms != (change.retention_seconds * 1000 or previous_retention_ms):
+            yield Violation(f"epoch {epoch} retains {committee.retention_ms} ms after {change}")
         signers = 0
         for certificate, call in history.certificate_calls.items():
             if certificate.epoch >= epoch:

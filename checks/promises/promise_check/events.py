@@ -55,7 +55,7 @@ def check_expired_events(history: History) -> Iterator[Violation]:
             continue
         for sequence in range(event.sequence, event.sequence + event.size):
             if call := history.state_calls.get((event.app_id, sequence)):
-                expiry_ms = history.certificates[call.artifact].timestamp_ms + history.retention_ms
+                expiry_ms = history.get_expiry_ms(call)
                 if event.end_ms >= expiry_ms - CLOCK_ERROR_MS:
                     continue
                 yield Violation(f"sequence {sequence} is retained until {expiry_ms}", event)

@@ -29,7 +29,7 @@ class Fault:
     """The injection lasts from `start_ms` to `active_ms`, its removal from `undo_ms` to `end_ms`.
 
     For a disk loss, the removal is the validator's start. For a partition, `validators` are those
-    that apps cannot use.
+    that apps cannot use. `retention_seconds` is not 0 for an amendment that sets the retention.
     """
 
     kind: str
@@ -38,6 +38,7 @@ class Fault:
     active_ms: int
     undo_ms: int
     end_ms: int
+    retention_seconds: int = 0
 
 
 @dataclass(frozen=True)

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from .artifacts import CERTIFICATE_FILE, Certificate, Verifier
 from .faults import (
     BYZANTINE_KIND,
+    UNBOUNDED_MS,
     Fault,
     Interval,
     count_faulty,
@@ -102,10 +103,16 @@ class History:
         self.certificate_calls.setdefault(certificate, call)
         blob_id = certificate.blob_id
         self.blob_calls.setdefault(blob_id, call)
-        expiry_ms = certificate.timestamp_ms + self.retention_ms
+        expiry_ms = self.get_expiry_ms(call)
         self.blob_expiry_ms[blob_id] = max(expiry_ms, self.blob_expiry_ms.get(blob_id, 0))
         if certificate.is_state:
             self.state_calls.setdefault((certificate.app_id, certificate.sequence), call)
+
+    def get_expiry_ms(self, call: Call) -> int:
+        """The certificate of `call` has the retention of its own epoch."""
+        certificate = self.certificates[call.artifact]
+        retention_ms = self.verifier.committees[certificate.epoch].retention_ms
+        return certificate.timestamp_ms + (retention_ms or UNBOUNDED_MS)
 
     def get_calls(self, *operations: str) -> list[Call]:
         return [call for operation in operations for call in self._calls_by_operation[operation]]

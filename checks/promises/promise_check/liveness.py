@@ -14,6 +14,8 @@ from .safety import PROBE_OUTCOMES
 WRITE_LIMIT_MS = 10_000
 RESUMPTION_LIMIT_MS = 5_000
 UNREACHABLE_LIMIT_MS = 10_000
+# From an amendment's certificate to the last running validator's entry into its epoch.
+EPOCH_ENTRY_LIMIT_MS = 10_000
 # How long a validator may still report a full disk after the fault has freed the space.
 FULL_DISK_LIMIT_MS = 30_000
 # A block that expires this soon after the end of the run may expire before its final read.
@@ -184,8 +186,7 @@ def check_replays(history: History) -> Iterator[Violation]:
             yield Violation(f"the outcome contradicts the gaps {missing_sequences}", call)
         for sequence in missing_sequences:
             write = history.state_calls.get((call.app_id, sequence))
-            timestamp_ms = history.certificates[write.artifact].timestamp_ms if write else 0
-            if call.end_ms < timestamp_ms + history.retention_ms - CLOCK_ERROR_MS:
+            if write and call.end_ms < history.get_expiry_ms(write) - CLOCK_ERROR_MS:
                 yield Violation(f"the retained sequence {sequence} was not exported", call)
 
 
@@ -240,8 +241,18 @@ def check_uptime(history: History) -> Iterator[Violation]:
                 failures = []
 
 
+def list_retention_increases(history: History) -> Iterator[Interval]:
+    """Yields the intervals in which validators enter an epoch with a longer retention."""
+    retention_ms = history.retention_ms
+    for fault in sorted(history.faults, key=lambda fault: fault.start_ms):
+        if fault.retention_seconds * 1000 > retention_ms:
+            yield Interval(fault.start_ms, fault.end_ms + EPOCH_ENTRY_LIMIT_MS)
+        retention_ms = fault.retention_seconds * 1000 or retention_ms
+
+
 def check_readiness(history: History) -> Iterator[Violation]:
-    """An honest validator that was `ready` reports another state only after a restart."""
+    """An honest validator leaves `ready` only by a restart, or briefly for a longer retention."""
+    increases = list(list_retention_increases(history))
     for index in range(history.network.validator_count):
         restarts = history.get_fault_intervals(index, RESTART_KINDS)
         answers = [status for status in history.statuses if status.detail[index] != "-"]
@@ -250,8 +261,13 @@ def check_readiness(history: History) -> Iterator[Violation]:
                 continue
             if index in history.get_byzantine_validators(later.end_ms):
                 break
-            if not any(item.overlaps_range(earlier.start_ms, later.end_ms) for item in restarts):
+            if any(item.overlaps_range(earlier.start_ms, later.end_ms) for item in restarts):
+                continue
+            ready_ms = find_state_time(history.statuses, index, later.start_ms, "R")
+            if not any(item.overlaps_range(earlier.start_ms, later.end_ms) for item in increases):
                 yield Violation(f"validator {index} left `ready` without a restart", later)
+            elif ready_ms - later.start_ms > RECOVERY_LIMIT_MS:
+                yield Violation(f"validator {index} was late after a longer retention", later)
 
 
 def check_disk_space(history: History) -> Iterator[Violation]:

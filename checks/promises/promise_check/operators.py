@@ -7,7 +7,6 @@ import tempfile
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -28,28 +27,32 @@ def run_certda(certda: Command, *arguments: str | Path) -> dict[str, Any]:
 
 
 def change_seat_keys(
-    certda: Command, seat: int, key_file: Path, operators: Sequence[tuple[Command, Path]]
+    certda: Command,
+    seat: int,
+    key_file: Path,
+    operators: Sequence[tuple[Command, Path]],
+    retention_seconds: int = 0,
 ) -> None:
-    """Creates `key_file`, and returns once its amendment is certified.
+    """Creates `key_file`, and returns once its amendment is certified. Every approval must succeed.
 
     `certda` runs the program with `--network`. Each of `operators` is the command that runs the
     program on a validator's host, and that validator's configuration file.
+    A `retention_seconds` of 0 keeps the retention.
     """
     with tempfile.TemporaryDirectory() as directory:
         public_file, draft_file = Path(directory, "seat.toml"), Path(directory, "draft.toml")
         outputs = f"--output={key_file}", f"--public-output={public_file}"
         run_certda(certda, "keygen", "validator", f"--seat={seat}", *outputs)
-        options = f"--validator={public_file}", f"--output={draft_file}"
+        options = [f"--validator={public_file}", f"--output={draft_file}"]
+        if retention_seconds:
+            options.append(f"--retention={retention_seconds}s")
         draft_hash = run_certda(certda, "network", "amend", *options)["amendment_hash"]
 
         def approve_draft(operator: tuple[Command, Path]) -> None:
             command, configuration_file = operator
             options = f"--hash={draft_hash}", f"--timeout={APPROVAL_TIMEOUT_MS}ms"
-            # A quorum of approvals is enough, so only the amendment's certificate shows whether
-            # a failed one mattered.
-            with suppress(subprocess.CalledProcessError):
-                arguments = draft_file, f"--config={configuration_file}", *options
-                run_certda(command, "network", "approve", *arguments)
+            arguments = draft_file, f"--config={configuration_file}", *options
+            run_certda(command, "network", "approve", *arguments)
 
         with ThreadPoolExecutor(CONCURRENT_APPROVAL_COUNT) as pool:
             list(pool.map(approve_draft, operators))

@@ -162,7 +162,7 @@ def check_denials(history: History) -> Iterator[Violation]:
             if read.outcome == "expired" and read.app_id in history.honest_apps:
                 yield Violation("a state that was never written is reported as expired", read)
             continue
-        expiry_ms = history.certificates[target.artifact].timestamp_ms + history.retention_ms
+        expiry_ms = history.get_expiry_ms(target)
         if read.end_ms < expiry_ms - CLOCK_ERROR_MS and read.outcome == "expired":
             yield Violation(f"expired {expiry_ms - read.end_ms} ms early", read)
         # Validators forget an expired blob's id, so only a sequence or certificate shows expiry.
@@ -190,8 +190,7 @@ def check_heads(history: History) -> Iterator[Violation]:
             index = bisect_right(entries, head.sequence if head else -1, key=lambda item: item[0])
             # Expired locks make a head expired, which only a retained state contradicts.
             while read.outcome == "expired" and index < len(entries):
-                timestamp_ms = history.certificates[entries[index][1].artifact].timestamp_ms
-                if read.end_ms < timestamp_ms + history.retention_ms - CLOCK_ERROR_MS:
+                if read.end_ms < history.get_expiry_ms(entries[index][1]) - CLOCK_ERROR_MS:
                     break
                 index += 1
             if index < len(entries) and history.is_earlier(entries[index][1], read):

@@ -12,8 +12,9 @@ from promise_check.encoding import VOTE_TAG, encode_string, hash_value
 from promise_check.epochs import check_amendments, check_epoch_order
 from promise_check.faults import Fault
 from promise_check.history import History
-from promise_check.records import Call
-from promise_check.safety import check_abstentions, check_certificates
+from promise_check.liveness import check_readiness
+from promise_check.records import RECOVERY_LIMIT_MS, Call
+from promise_check.safety import check_abstentions, check_certificates, check_denials
 
 from .builders import (
     NETWORK,
@@ -35,7 +36,7 @@ def sign_message(secret_key: int, message: bytes, tag: bytes) -> bytes:
     return (G1Point.hash_to_curve(message, tag) * Scalar(secret_key)).to_compressed_bytes()
 
 
-def build_amendment() -> bytes:
+def build_amendment(retention_ms: int = RETENTION_MS) -> bytes:
     """Gives seat 3 the last of `NEW_SECRET_KEYS`."""
     network_id, identity_key = VERIFIER.network_id, Ed25519PrivateKey.generate()
     vote_key = (G2Point() * Scalar(NEW_SECRET_KEYS[3])).to_compressed_bytes()
@@ -45,7 +46,7 @@ def build_amendment() -> bytes:
     amendment += struct.pack("<I", 1) + keys
     amendment += sign_message(NEW_SECRET_KEYS[3], vote_key, POSSESSION_TAG)
     amendment += identity_key.sign(encode_string("certda/v1/new-validator") + network_id + keys)
-    amendment += struct.pack("<BBQ", 0, 1, RETENTION_MS)
+    amendment += struct.pack("<BBQ", 0, 1, retention_ms)
     statement = struct.pack("<Q32sQ", 1, hash_value("certda/v1/amendment", amendment), 2)
     message = encode_string("certda/v1/commit") + network_id + bytes(8) + statement
     signature = sign_message(sum(SECRET_KEYS), message, VOTE_TAG)
@@ -64,7 +65,17 @@ FIRST, OLD_SECOND, OLD_THIRD = (build_calls()[f"write_{sequence}"] for sequence 
 SECOND, THIRD = sign_write(OLD_SECOND, 1), sign_write(OLD_THIRD, 1)
 ROTATION = build_fault("rotated_key", [], START_MS + 1000, START_MS + 2000)
 REPLACEMENT = build_fault("replaced_operator", [3], START_MS + 1000, START_MS + 2000)
+INCREASE = [replace(ROTATION[0], retention_seconds=2 * RETENTION_MS // 1000)]
+DECREASE = [replace(ROTATION[0], retention_seconds=RETENTION_MS // 2000)]
 EARLY_ATTEMPT = replace(OLD_THIRD, start_ms=SECOND.start_ms, artifact="", outcome="unavailable")
+
+
+def build_readiness_gap(start_ms: int, duration_ms: int) -> list[Call]:
+    states = (0, "RRRR"), (1, "RrRR"), (1 + duration_ms, "RRRR")
+    return [
+        Call("status", start_ms=start_ms + offset_ms, end_ms=start_ms + offset_ms, detail=letters)
+        for offset_ms, letters in states
+    ]
 
 
 # The last field is a part of the one expected message, or empty for none.
@@ -80,6 +91,17 @@ CASES: list[tuple[Check, list[Call], list[Fault], str]] = [
     (check_amendments, [SECOND], [replace(REPLACEMENT[0], validators=[2])], "the seats [3]"),
     (check_amendments, [SECOND], [replace(ROTATION[0], start_ms=THIRD.end_ms)], "before"),
     (check_amendments, [sign_write(SECOND, 1, 0b0111)], ROTATION, "seat 3 signed nothing"),
+    (check_amendments, [FIRST, SECOND], INCREASE, f"retains {RETENTION_MS} ms"),
+    (check_readiness, build_readiness_gap(START_MS + 2000, 5000), INCREASE, ""),
+    (check_readiness, build_readiness_gap(START_MS + 2000, 5000), DECREASE, "without a restart"),
+    (check_readiness, build_readiness_gap(START_MS + 20_000, 5000), INCREASE, "without a restart"),
+    (check_readiness, build_readiness_gap(START_MS, 5000), [], "without a restart"),
+    (
+        check_readiness,
+        build_readiness_gap(START_MS + 2000, RECOVERY_LIMIT_MS + 1),
+        INCREASE,
+        "late",
+    ),
     (check_epoch_order, [FIRST, SECOND, THIRD], ROTATION, ""),
     (check_epoch_order, [FIRST, SECOND, OLD_THIRD], ROTATION, "certified in epoch 0"),
     (check_epoch_order, [FIRST, SECOND, EARLY_ATTEMPT, OLD_THIRD], ROTATION, ""),
@@ -94,3 +116,12 @@ def test_epoch_check(check: Check, calls: list[Call], faults: list[Fault], expec
     messages = [violation.message for violation in check(History(AMENDED_NETWORK, calls, faults))]
     assert len(messages) == bool(expected)
     assert all(expected in message for message in messages)
+
+
+@pytest.mark.parametrize(("write", "is_retained"), [(FIRST, False), (SECOND, True)])
+def test_certificate_has_the_retention_of_its_epoch(write: Call, is_retained: bool) -> None:
+    network = replace(NETWORK, amendments=(build_amendment(2 * RETENTION_MS),))
+    time_ms = write.end_ms + RETENTION_MS
+    read = Call("get_block", app_id=write.app_id, sequence=write.sequence, outcome="expired")
+    read.start_ms = read.end_ms = time_ms
+    assert any(check_denials(History(network, [write, read], INCREASE))) == is_retained

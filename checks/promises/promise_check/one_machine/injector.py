@@ -73,7 +73,7 @@ class Injector:
                 active_ms = get_time_ms()
                 time.sleep(step.duration_seconds)
                 undo_ms = get_time_ms()
-            self._log_fault(step, start_ms, active_ms, undo_ms)
+            self._log_fault(step, (start_ms, active_ms, undo_ms))
 
     def _abandon_blob(self, step: Step) -> None:
         """Leaves uncertified fragments on the step's hosts, too few of them for a repair."""
@@ -85,15 +85,14 @@ class Injector:
             raise RuntimeError(f"expected exit code {UNAVAILABLE_EXIT_CODE}, got {result}")
         print(result.stderr.decode(), flush=True)
 
-    def _log_fault(self, step: Step, *times_ms: int) -> None:
+    def _log_fault(self, step: Step, times_ms: tuple[int, int, int]) -> None:
         """A restart ends at each validator's own launch, so its start-up counts as recovery."""
-        start_ms, active_ms, undo_ms = times_ms
         ends = [([] if step.kind == "rotated_key" else list(step.hosts), get_time_ms())]
         if step.kind in RESTART_KINDS:
             ends = [([host], self._validators[host].launch_ms) for host in step.hosts]
         with self._log_lock:
             for hosts, end_ms in ends:
-                fault = Fault(step.kind, hosts, start_ms, active_ms, undo_ms, end_ms)
+                fault = Fault(step.kind, hosts, *times_ms, end_ms, step.retention_seconds)
                 print(json.dumps(asdict(fault)), file=self._log)
 
     def _apply_action(self, step: Step, action: Callable[[Validator], None]) -> None:
@@ -124,9 +123,9 @@ class Injector:
             case "replaced_machine":
                 return self._replace_machines(step)
             case "replaced_operator":
-                return self._replace_operator(self._validators[hosts[0]])
+                return self._replace_operator(step)
             case "rotated_key":
-                return self._rotate_key(self._validators[hosts[0]])
+                return self._rotate_key(step)
             case "wiped_disk" | "restored_backup" | "byzantine":
                 return self._restart_validators(step)
         raise ValueError(f"unknown fault kind {step.kind!r}")
@@ -165,7 +164,7 @@ class Injector:
             yield
         self._apply_action(step, Validator.start_process)
 
-    def _change_keys(self, seat: int, key_file: Path, operators: Sequence[Validator]) -> None:
+    def _change_keys(self, step: Step, key_file: Path, operators: Sequence[Validator]) -> None:
         """The operators of Byzantine validators do not approve."""
         certda = self._certda, f"--state-dir={self._run_directory}/operator-state"
         approvers = [
@@ -174,21 +173,22 @@ class Injector:
             if not validator.behavior
         ]
         network_option = f"--network={self._run_directory}/net/network.toml"
-        change_seat_keys(
-            get_host_command(AUDITOR, *certda, network_option), seat, key_file, approvers
-        )
+        command = get_host_command(AUDITOR, *certda, network_option)
+        change_seat_keys(command, step.hosts[0], key_file, approvers, step.retention_seconds)
 
     @contextmanager
-    def _rotate_key(self, validator: Validator) -> Iterator[None]:
-        self._change_keys(validator.index, Path(f"{validator.key_file}.next"), self._validators)
+    def _rotate_key(self, step: Step) -> Iterator[None]:
+        key_file = Path(f"{self._validators[step.hosts[0]].key_file}.next")
+        self._change_keys(step, key_file, self._validators)
         yield
 
     @contextmanager
-    def _replace_operator(self, validator: Validator) -> Iterator[None]:
+    def _replace_operator(self, step: Step) -> Iterator[None]:
         """The successor has the same address, so it starts after its predecessor's exit."""
+        validator = self._validators[step.hosts[0]]
         key_file = validator.key_file.with_name("successor.key")
         others = [other for other in self._validators if other is not validator]
-        self._change_keys(validator.index, key_file, others)
+        self._change_keys(step, key_file, others)
         validator.wait_for_retirement()
         validator.wipe_disk()
         key_file.replace(validator.key_file)

@@ -12,7 +12,14 @@ from pathlib import Path
 from ..records import get_time_ms
 from ..settings import assign_apps
 from .injector import Injector
-from .schedule import PARTS, VALIDATOR_COUNTS, Schedule, join_parts, scale_schedule
+from .schedule import (
+    PARTS,
+    RETENTION_SECONDS,
+    VALIDATOR_COUNTS,
+    Schedule,
+    join_parts,
+    scale_schedule,
+)
 from .topology import (
     APP_FAULT_HOST,
     AUDITOR,
@@ -26,7 +33,6 @@ from .usage import record_usage
 from .validator import Validator
 
 VALIDATOR_PORT = 9000
-RETENTION_SECONDS = 300
 # Deletion by whole segments needs up to 1.3. A refill that outlives its retention needs over 2.
 DISK_SIZE_FACTOR = 1.8
 MIN_DISK_MIB = 320

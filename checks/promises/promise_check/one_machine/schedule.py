@@ -8,6 +8,8 @@ from ..records import RECOVERY_LIMIT_MS
 from ..settings import SETTLE_SECONDS
 from .topology import LOAD_HOSTS, VALIDATORS
 
+RETENTION_SECONDS = 300
+SHORTER_RETENTION_SECONDS = 270
 GROUP_SIZE = 11
 GROUP_COUNT = 9
 # Equal groups and one more validator, so that three groups are exactly the fault bound.
@@ -31,13 +33,17 @@ BEHAVIORS = [
 
 @dataclass(frozen=True)
 class Step:
-    """`kind` names an action of the injector. The hosts take `behaviors` in turn, by index."""
+    """`kind` names an action of the injector. The hosts take `behaviors` in turn, by index.
+
+    An amendment also sets the retention, unless `retention_seconds` is 0.
+    """
 
     start_seconds: int
     kind: str
     hosts: Sequence[int]
     duration_seconds: int = 0
     behaviors: Sequence[str] = ()
+    retention_seconds: int = 0
 
 
 @dataclass(frozen=True)
@@ -77,7 +83,7 @@ PARTS = {
             Step(275, "pause", select_groups(7), 20),
             Step(310, "replaced_machine", [99], 35),
             Step(360, "replaced_operator", [22]),
-            Step(480, "rotated_key", [33]),
+            Step(480, "rotated_key", [33], retention_seconds=SHORTER_RETENTION_SECONDS),
         ],
     ),
     2: Schedule(
@@ -100,7 +106,7 @@ PARTS = {
             Step(373, "restored_backup", select_groups(6)),
             Step(378, "pause", select_groups(7), 30),
             Step(393, "gateway_crash", [LOAD_HOSTS[0]]),
-            Step(440, "rotated_key", [11]),
+            Step(440, "rotated_key", [11], retention_seconds=RETENTION_SECONDS),
             Step(473, "byzantine", select_groups(8), behaviors=rotate_behaviors(4)),
             Step(508, "full_disk", select_groups(2), 40),
             Step(523, "crash", select_groups(2), 5),
