@@ -8,8 +8,8 @@ It found no way to move a head to a false header, and none to lose certified dat
 | Find | Cause | Now |
 |---|---|---|
 | A recovering validator stored a forged header as its last expired state. By reading, f liars and that validator then confirm it, so `get_state` returns a rival of a final header | The claim `Expired` proves a sequence and no header, but the validator kept the whole certificate, and readers count it as a stored one. Votes never use it | Fixed. An old header must be the head, a stored state, or the predecessor of one. The simulation missed it because its forger offers only a state above the head |
-| `get_head` returned a liar's copy of the head, with the promise of another epoch | V7 made the epoch part of the promise, and H8 confirms only the subject and the timestamp | Fixed while the correct validators of the quorum hold the true copy: the most common epoch wins |
-| The same in `get_state`, and by reading in a validator's import. The claim `Head` also lets a validator store a true head with any earlier timestamp | The same | Open, in the README. Requiring f + 1 equal epochs could wait for ever: a completion can certify one subject and timestamp in a second epoch, and each validator keeps the copy that it has. `GetCertificates` could supply a majority, at a disk read for each copy |
+| `get_head` returned a liar's copy of the head, with the promise of another epoch | V7 made the epoch part of the promise, and H8 confirms only the subject and the timestamp | Fixed, first by preferring the most common epoch, and then like the next find |
+| The same in `get_state`, and by reading in a validator's import. The claim `Head` also lets a validator store a true head with any earlier timestamp | The same | Fixed: [each time lies between two correct validators' copies](old-certificate-times.md) |
 | A leaked earlier admin key adds revoked apps without limit | `GetClaim`, a completion, a proof and a catch-up answer each store a discarded grant | Open, in the README. The first three could wait for f + 1 claims. A recovery cannot: one correct peer may be the only one with a lost lock, and a liar can sign locks for an invented app. A bound needs a way to delete an app |
 
 ## No fault found

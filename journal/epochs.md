@@ -65,7 +65,7 @@ An amendment's identity is its hash, whatever the attempt and the signers of its
 | **H5** | A state certificate of the current or the previous epoch is accepted as a head, as today. An older one is accepted only if f + 1 validators of the current epoch report that header **as their head**. A lock is no confirmation. This applies to validators, readers and writers, and to every path that can move a head: submission, catch-up, repair, completion, a mark, and a proposal's predecessor. |
 | **H6** | An answer whose head for an app is not accepted, and is above the highest accepted one, does not count for that app: not in a full pass, a takeover, a read, or the omission of an intent or a lock. A recovering validator that therefore has fewer than 2f + 1 answers for an app is *suspended* for it: it casts no vote and gives no counted answer there, and keeps asking. Other apps are unaffected. A suspension delays `ready` by at most 60 s, like an undecided blob, and then shows in the status and in `network approve`. |
 | **H7** | A validator approves an amendment only if the seats whose keys it changes, and the seats that have not just reported `ready` in the current epoch, are together at most f. The check is skipped for an amendment that changes no seat's keys or address, and for that of its `lock`, since A2 leaves it no other. The default is one seat for each amendment. |
-| **H8** | Any other old certificate from a validator is stored, or reported by a reader, only if f + 1 validators of the current epoch store one **with that subject and timestamp**. Equal bucket summaries confirm a whole bucket. A state is also confirmed by the hashes from an accepted head, an invalid encoding by its proof, and `last_expired` by f + 1 answers that reach its sequence. A peer that lists an unconfirmed certificate does not count in a full comparison, unless that has expired, is above the accepted head (H6), or a later one for its subject is stored. No old certificate is taken from an app. *Not modelled* |
+| **H8** | Any other old certificate from a validator is stored, or reported by a reader, only if f + 1 validators of the current epoch store one **with that subject and timestamp**. Equal bucket summaries confirm a whole bucket. A state is also confirmed by the hashes from an accepted head, an invalid encoding by its proof, and `last_expired` by f + 1 answers that reach its sequence. A peer that lists an unconfirmed certificate does not count in a full comparison, unless that has expired, is above the accepted head (H6), or a later one for its subject is stored. No old certificate is taken from an app. *Not modelled, and since [made stricter](old-certificate-times.md)* |
 | **H9** | A writer keeps its round, its headers and every **completed** quorum across an epoch change. It discards all partial counts, and repeats the current step. `fast_quorum` answers, and q confirmations, are of one epoch. So are all the inputs of one decision of a takeover: the q promises, those of them that reach the drop threshold, the holders of a lock, and the validators without a fragment (S16). The omission of an intent counts peers in the validator's own epoch. |
 
 Consequences:
@@ -312,7 +312,7 @@ Paths are in `crates/certda-*/src`.
 | `Amendment` and its validity | core: `amendment`, `amendment_chain` | Edit the result of `create_amendment`, with `SeatChange::sign` and `AdminChange::sign`. `check_amendment` checks a draft's. `apply_amendments` verifies certified ones and returns the next `Network`, and `to_toml` stores it |
 | `Draft`, `Approval`, `PreparedAmendment`, `AgreementState` | core: `draft`, `agreement` | A1 to A6, the clock check and H7. Each rule returns the next state, and only a state yields a signature |
 | `SharedNetwork`, `EpochAnswers` | core: `shared_network` | One handle for each node. `epoch()` is one atomic load. Create `EpochAnswers` **before** sending: `insert_answer` fails once the epoch has ended |
-| `AcceptedCertificate`, `OldCertificate`, `select_head` | core: `acceptance` | H5, H6 and H8. For `last_expired`, use `EpochAnswers::is_confirmed`: that confirms no header |
+| `AcceptedCertificate`, `OldCertificate` | core: `acceptance` | H5, H6 and H8. For `last_expired`, use `EpochAnswers::is_confirmed`: that confirms no header |
 | `create_following_pool`, `Server::with_network` | net: `pool`, `link`, `server`, `epoch_check` | Both follow the handle. Calls to a changed seat fail as `Unreachable` until its connection has closed. The server closes a peer's connection at its first request in a later epoch |
 | `GetAmendments`, `fetch_amendments` | net: `amendment_fetch` | One verified page from one validator, whatever its identity key. It has no timeout, and verifies on the caller's task |
 | Fixtures | core: `testing`; `tests/vectors/amendments.json` | `replace_validators`, `certify_amendment`, `certify_statement` |

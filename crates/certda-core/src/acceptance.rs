@@ -4,8 +4,8 @@
 //! signatures prove nothing without a confirmation.
 
 use crate::{
-    Certificate, CertificateKey, Epoch, EpochAnswers, InvalidEncodingProof, Network, StateHeader,
-    Subject, Timestamp, ValidatorIndex, Verified,
+    Certificate, CertificateCopies, CertificateKey, CertificateTimes, Epoch, EpochAnswers, Network,
+    StateHeader, Subject, Timestamp, Verified,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -52,16 +52,17 @@ impl std::ops::Deref for AcceptedCertificate {
 }
 
 /// What a validator asks its peers about an old certificate. A peer that stores a certificate with the
-/// same subject and timestamp confirms each kind.
+/// same subject and timestamp answers each kind with the times of that one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum CertificateClaim {
     Stored(CertificateKey),
-    /// So does one that has `header` as its head, from `timestamp` or later. A lock confirms nothing.
+    /// Otherwise a peer answers with its head, if that has `header`. A lock confirms nothing.
     Head {
         header: StateHeader,
         timestamp: Timestamp,
     },
-    /// So does one whose last expired state reaches the sequence of `header`. That proves no header.
+    /// Otherwise a peer answers with its last expired state, if that reaches the sequence of `header`.
+    /// That proves no header.
     Expired {
         header: StateHeader,
         timestamp: Timestamp,
@@ -110,123 +111,21 @@ impl OldCertificate {
         &self.0
     }
 
-    /// H5 and H8 among validators: `f + 1` answers confirm a [`CertificateClaim`] about this certificate.
+    /// H5 and H8 among validators. `get_times` returns an answer to a [`CertificateClaim`] about this
+    /// certificate.
     pub fn confirm_claim<T>(
         &self,
         answers: &EpochAnswers<T>,
-        is_confirmation: impl Fn(&T) -> bool,
+        get_times: impl Fn(&T) -> Option<CertificateTimes>,
     ) -> Option<AcceptedCertificate> {
-        self.accept_if(answers.is_confirmed(is_confirmation))
+        let network = answers.network();
+        let copies = CertificateCopies::from_iter(answers.answers().values().filter_map(get_times));
+        let support = copies.count_support(CertificateTimes::from_certificate(network, &self.0));
+        (support > network.thresholds().max_faulty()).then(|| AcceptedCertificate(self.0.clone()))
     }
 
     /// Only for a forced recovery.
     pub fn accept_unchecked(self) -> AcceptedCertificate {
         AcceptedCertificate(self.0)
-    }
-
-    /// H5: `f + 1` answers have this header as their head. `get_head` must not return a lock.
-    pub fn confirm_head<T>(
-        &self,
-        answers: &EpochAnswers<T>,
-        get_head: impl Fn(&T) -> Option<&StateHeader>,
-    ) -> Option<AcceptedCertificate> {
-        let header = self.0.subject.state_header()?;
-        self.accept_if(answers.is_confirmed(|answer| get_head(answer) == Some(header)))
-    }
-
-    /// H8: `f + 1` answers store a certificate with this subject and timestamp. That cannot move a
-    /// head, so a state must also be the app's `accepted_head`, or be below it.
-    pub fn confirm_stored<T>(
-        &self,
-        answers: &EpochAnswers<T>,
-        contains_key: impl Fn(&T, &CertificateKey) -> bool,
-        accepted_head: Option<&StateHeader>,
-    ) -> Option<AcceptedCertificate> {
-        let is_covered = self.0.subject.state_header().is_none_or(|header| {
-            accepted_head.is_some_and(|head| {
-                head == header || (head.app_id == header.app_id && head.sequence > header.sequence)
-            })
-        });
-        let key = CertificateKey::from_certificate(&self.0);
-        self.accept_if(is_covered && answers.is_confirmed(|answer| contains_key(answer, &key)))
-    }
-
-    /// H8: the hashes lead from this state through the ascending `intermediate_headers` to `descendant`.
-    pub fn confirm_ancestor(
-        &self,
-        intermediate_headers: &[StateHeader],
-        descendant: &AcceptedCertificate,
-    ) -> Option<AcceptedCertificate> {
-        let (first, last) = (
-            self.0.subject.state_header()?,
-            descendant.subject.state_header()?,
-        );
-        let chain = [first]
-            .into_iter()
-            .chain(intermediate_headers)
-            .chain([last]);
-        self.accept_if(chain.is_sorted_by(|previous, next| next.is_successor_of(Some(previous))))
-    }
-
-    /// H8: `proof` is the content of the blob that this certificate names, and is about its invalid blob.
-    /// This encodes the proof.
-    pub fn confirm_invalid_encoding(
-        &self,
-        network: &Network,
-        proof: &Verified<InvalidEncodingProof>,
-    ) -> Option<AcceptedCertificate> {
-        let (codec, header) = (network.codec(), proof.fragments.first()?.header);
-        let proven_subject = Subject::InvalidEncoding {
-            app_id: header.app_id,
-            blob_id: codec.compute_blob_id(&header),
-            proof_blob_id: codec.encode_proof_blob(proof).ok()?.blob_id(),
-        };
-        self.accept_if(proven_subject == self.0.subject)
-    }
-
-    fn accept_if(&self, is_confirmed: bool) -> Option<AcceptedCertificate> {
-        is_confirmed.then(|| AcceptedCertificate(self.0.clone()))
-    }
-}
-
-/// What the answers of one epoch show about one app's head.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct HeadSelection {
-    /// The highest accepted head.
-    pub head: Option<AcceptedCertificate>,
-    /// The validators whose heads are not above `head`, ascending. Only their answers count (H6).
-    pub counted_validators: Vec<ValidatorIndex>,
-}
-
-/// Applies H5 and H6. `get_head` returns an answer's state certificate of the app, and `known_head`
-/// is the one that this node has accepted before.
-pub fn select_head<T>(
-    answers: &EpochAnswers<T>,
-    get_head: impl Fn(&T) -> Option<&Verified<Certificate>>,
-    known_head: Option<AcceptedCertificate>,
-) -> HeadSelection {
-    let get_sequence = |head: Option<&Verified<Certificate>>| {
-        head?.subject.state_header().map(|header| header.sequence)
-    };
-    let mut head = known_head;
-    for candidate in answers.answers().values().filter_map(&get_head) {
-        if get_sequence(Some(candidate)) > get_sequence(head.as_deref()) {
-            let accepted = AcceptedCertificate::from_recent(answers.network(), candidate.clone())
-                .map_or_else(
-                    |old| {
-                        old.confirm_head(answers, |answer| get_head(answer)?.subject.state_header())
-                    },
-                    Some,
-                );
-            head = accepted.or(head);
-        }
-    }
-    let counted_validators = (answers.answers().iter())
-        .filter(|(_, answer)| get_sequence(get_head(answer)) <= get_sequence(head.as_deref()))
-        .map(|(validator, _)| *validator)
-        .collect();
-    HeadSelection {
-        head,
-        counted_validators,
     }
 }

@@ -1,6 +1,6 @@
 //! When promises end, and how long a validator keeps data, if amendments change the retention (V7).
 
-use crate::{Certificate, Committee, Epoch, Network, Timestamp};
+use crate::{Certificate, CertificateTimes, Committee, Epoch, Network, Timestamp};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -29,12 +29,23 @@ impl Network {
     /// expired. That may have a certificate from an earlier epoch with a longer retention, so this can
     /// be later than [`Self::compute_promise_end`]. No validator deletes the subject before it.
     pub fn compute_expiry_time(&self, certificate: &Certificate) -> Timestamp {
-        let successions = self.list_successions().take(certificate.epoch.0.into());
-        let earlier_ends = successions.map(|(committee, amended_at)| {
-            certificate.timestamp.min(amended_at) + get_period(committee)
-        });
-        let promise_end = self.compute_promise_end(certificate);
-        earlier_ends.fold(promise_end.unwrap_or(Timestamp(u64::MAX)), Timestamp::max)
+        CertificateTimes::from_certificate(self, certificate).expires_at
+    }
+
+    /// When the retention of each epoch before `epoch` ends for a certificate from `timestamp` or earlier.
+    pub(crate) fn list_earlier_ends(
+        &self,
+        timestamp: Timestamp,
+        epoch: Epoch,
+    ) -> impl Iterator<Item = Timestamp> {
+        (self.list_successions().take(epoch.0.into()))
+            .map(move |(committee, amended_at)| timestamp.min(amended_at) + get_period(committee))
+    }
+
+    /// Whether any amendment has changed the retention. Otherwise an epoch determines no time.
+    pub fn has_retention_changed(&self) -> bool {
+        let retention = self.parameters().retention;
+        (self.committees.iter()).any(|committee| committee.parameters().retention != retention)
     }
 
     pub fn is_expired(&self, certificate: &Certificate, now: Timestamp) -> bool {

@@ -153,9 +153,4 @@ impl<T> EpochAnswers<T> {
     pub fn has_quorum(&self) -> bool {
         self.answers.len() >= self.network.thresholds().quorum()
     }
-
-    /// Whether `f + 1` answers satisfy `predicate`, so that a correct validator's does.
-    pub fn is_confirmed(&self, predicate: impl Fn(&T) -> bool) -> bool {
-        self.count_answers(predicate) > self.network.thresholds().max_faulty()
-    }
 }

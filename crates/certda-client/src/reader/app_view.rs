@@ -8,7 +8,7 @@ use certda_core::{
     Lock, Network, StateHeader, StateProposal, SubjectHash, Verified,
 };
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// As many as one validator locks. Bounds the signatures that an app and faulty validators
 /// together can make a reader verify.
@@ -164,7 +164,11 @@ pub(super) fn count_unconfirmed_heads<'a>(
 ) -> usize {
     let heads = states.filter_map(|state| state.head.as_ref());
     let claims = OldClaims::new(network, heads.clone());
-    heads.filter(|head| !claims.is_credible(head)).count()
+    let credible = heads.clone().filter(|head| claims.is_credible(head));
+    let subjects = BTreeSet::from_iter(credible.map(|head| head.subject));
+    heads
+        .filter(|head| !subjects.contains(&head.subject))
+        .count()
 }
 
 /// The proposals of each header, the latest first. The header with the most binding locks is first.

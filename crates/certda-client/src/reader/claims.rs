@@ -41,8 +41,8 @@ impl ClaimVerifier {
         &self.network
     }
 
-    /// [`Self::find_highest_state`], without the old certificates whose header `f` or fewer validators
-    /// claim (H5).
+    /// The valid state certificate of `app_id` with the highest sequence, and then the latest timestamp.
+    /// An old one needs the support of `f + 1` claims (H5).
     pub fn find_accepted_state(
         &mut self,
         app_id: AppId,
@@ -51,20 +51,10 @@ impl ClaimVerifier {
         certificates.dedup_by_key(|(validator, own)| (*validator, own.subject));
         let claims = OldClaims::new(&self.network, certificates.iter().map(|(_, own)| *own));
         certificates.retain(|(_, certificate)| claims.is_credible(certificate));
-        self.find_highest_state(app_id, certificates)
-    }
-
-    /// The valid state certificate of `app_id` with the highest sequence, and then the latest timestamp.
-    pub fn find_highest_state(
-        &mut self,
-        app_id: AppId,
-        mut certificates: Vec<Claim<&Certificate>>,
-    ) -> Option<Verified<Certificate>> {
-        let claims = OldClaims::new(&self.network, certificates.iter().map(|(_, own)| *own));
-        certificates.sort_by_key(|(_, own)| {
+        certificates.sort_by_cached_key(|(_, own)| {
             Reverse((
                 get_sequence(app_id, own),
-                claims.rank_claim(own),
+                claims.count_support(own),
                 own.timestamp,
             ))
         });

@@ -1,16 +1,17 @@
 //! Confirms the old state certificates that one validator has served (H8 of journal/epochs.md).
 
 use super::Reader;
-use super::claims::get_sequence;
+use super::claims::{Claim, get_sequence};
 use super::poll::Poll;
 use super::ranking::Failure;
 use super::retry::Attempt;
-use certda_core::{AppId, Certificate, CertificateKey, Request, Response, Verified};
+use crate::old_certificates::OldClaims;
+use certda_core::{AppId, Certificate, Request, Response, StatesAnswer, ValidatorIndex, Verified};
 use std::collections::BTreeMap;
 
 impl Reader {
-    /// Verifies `run`, which has consecutive states of one app. Its old certificates must lead by their
-    /// hashes to a recent one, or to one that `f + 1` validators store.
+    /// Verifies `run`, which has consecutive states of one app. If some are old, the result has the
+    /// copies that `f + 1` validators support, and ends before the first state without one.
     pub(super) async fn accept_states(
         &self,
         run: Vec<Certificate>,
@@ -21,77 +22,107 @@ impl Reader {
         }
         let mut states = (self.verify_all_certificates(run).await).ok_or(Failure::InvalidAnswer)?;
         let network = self.client.network.get_latest();
-        let Some(old_index) = states
-            .iter()
-            .rposition(|own| network.is_old_epoch(own.epoch))
+        let Some(old_index) = (states.iter()).rposition(|own| network.is_old_epoch(own.epoch))
         else {
             return Ok(states);
         };
-        if let [last] = &mut states[old_index..] {
-            let header = last.subject.state_header().ok_or(Failure::InvalidAnswer)?;
-            let stored = self.read_confirmed_state(header.app_id, header.sequence, attempt);
-            *last = stored.await.ok_or(Failure::NotServed)?;
+        let mut recent_states = states.split_off(old_index + 1);
+        let mut confirmed = self.read_confirmed_states(&states, attempt).await;
+        if confirmed.len() == states.len() {
+            confirmed.append(&mut recent_states);
         }
-        let headers = (states.iter().take(old_index + 2)).map(|own| own.subject.state_header());
-        let is_linked = headers
-            .is_sorted_by(|previous, next| next.is_some_and(|own| own.is_successor_of(*previous)));
-        is_linked.then_some(states).ok_or(Failure::InvalidAnswer)
+        match confirmed.is_empty() {
+            true => Err(Failure::NotServed),
+            false => Ok(confirmed),
+        }
     }
 
-    /// A certificate at `sequence` that is recent, or whose subject and timestamp `f + 1` validators store.
-    async fn read_confirmed_state(
+    /// A recent or supported certificate for each sequence of a prefix of `states`.
+    async fn read_confirmed_states(
         &self,
-        app_id: AppId,
-        sequence: u64,
+        states: &[Verified<Certificate>],
         attempt: Attempt,
-    ) -> Option<Verified<Certificate>> {
+    ) -> Vec<Verified<Certificate>> {
+        let Some(first) = states.first().and_then(|own| own.subject.state_header()) else {
+            return Vec::new();
+        };
+        let (app_id, from) = (first.app_id, first.sequence);
         let request = Request::GetStates {
             app_id,
-            from: sequence,
-            count: 1,
+            from,
+            count: u16::try_from(states.len()).unwrap_or(u16::MAX),
         };
         let thresholds = self.client.network.thresholds();
-        let required_count = thresholds.max_faulty() + 1;
-        let mut poll = Poll::new(self, request, required_count, attempt);
-        let mut copies_by_key = BTreeMap::<_, Vec<_>>::new();
+        let mut poll = Poll::new(self, request, thresholds.max_faulty() + 1, attempt);
+        let network = poll.network().clone();
+        let mut copies = StateCopies {
+            app_id,
+            from,
+            by_state: vec![BTreeMap::new(); states.len()],
+        };
         let mut unanswered_count = thresholds.validator_count();
         let mut verifier = self.create_verifier();
-        // A forgery is refuted without the silent validators, since they and the liars are at most `f`.
-        while copies_by_key.values().map(Vec::len).max().unwrap_or(0) + unanswered_count
-            >= required_count
-        {
-            let answer = poll.receive_answer().await?;
+        let mut confirmed = Vec::new();
+        while let Some(state) = states.get(confirmed.len()) {
+            let claims = copies.list_claims(confirmed.len());
+            let old_claims = OldClaims::new(&network, claims.iter().map(|(_, own)| own));
+            if old_claims.is_credible(state) {
+                confirmed.push(state.clone());
+                continue;
+            }
+            let holder_count = claims.len();
+            if claims.iter().any(|(_, own)| old_claims.is_credible(own)) {
+                let verify = self.run_compute_job(move |_| {
+                    let claims = claims.iter().map(|(validator, own)| (*validator, own));
+                    (
+                        verifier.find_accepted_state(app_id, claims.collect()),
+                        verifier,
+                    )
+                });
+                let (accepted, returned) = verify.await;
+                verifier = returned;
+                if let Some(accepted) = accepted {
+                    confirmed.push(accepted);
+                    continue;
+                }
+            }
+            // A forgery is refuted without the silent validators, since they and the liars are at most `f`.
+            if holder_count + unanswered_count <= thresholds.max_faulty() {
+                break;
+            }
+            let Some(answer) = poll.receive_answer().await else {
+                break;
+            };
             unanswered_count = unanswered_count.saturating_sub(1);
-            let Response::States(states) = answer.response else {
-                continue;
-            };
-            let kept_states = states.last_expired.into_iter().chain(states.app_state.head);
-            let Some(state) = (states.certificates.0.into_iter().chain(kept_states))
-                .find(|own| get_sequence(app_id, own) == Some(sequence))
-            else {
-                continue;
-            };
-            let is_old = poll.network().is_old_epoch(state.epoch);
-            let key = CertificateKey::from_certificate(&state);
-            let copies = copies_by_key.entry(key).or_default();
-            copies.push((answer.validator, state));
-            let candidates = match copies.len() >= required_count {
-                true => copies.clone(),
-                false if is_old => continue,
-                false => Vec::from_iter(copies.last().cloned()),
-            };
-            let verify = self.run_compute_job(move |_| {
-                let claims = candidates.iter().map(|(validator, own)| (*validator, own));
-                (
-                    verifier.find_highest_state(app_id, claims.collect()),
-                    verifier,
-                )
-            });
-            match verify.await {
-                (Some(state), _) => return Some(state),
-                (None, returned) => verifier = returned,
+            if let Response::States(states) = answer.response {
+                copies.add_answer(answer.validator, *states);
             }
         }
-        None
+        confirmed
+    }
+}
+
+/// Each validator's certificate for each state from sequence `from`. None is verified.
+struct StateCopies {
+    app_id: AppId,
+    from: u64,
+    by_state: Vec<BTreeMap<ValidatorIndex, Certificate>>,
+}
+
+impl StateCopies {
+    fn add_answer(&mut self, validator: ValidatorIndex, answer: StatesAnswer) {
+        let kept_states = answer.last_expired.into_iter().chain(answer.app_state.head);
+        for state in answer.certificates.0.into_iter().chain(kept_states) {
+            let offset =
+                get_sequence(self.app_id, &state).and_then(|own| own.checked_sub(self.from));
+            let index = offset.and_then(|own| usize::try_from(own).ok());
+            if let Some(copies) = index.and_then(|own| self.by_state.get_mut(own)) {
+                copies.entry(validator).or_insert(state);
+            }
+        }
+    }
+
+    fn list_claims(&self, index: usize) -> Vec<Claim<Certificate>> {
+        Vec::from_iter(self.by_state[index].clone())
     }
 }

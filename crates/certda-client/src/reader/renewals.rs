@@ -7,7 +7,7 @@ use super::claims::get_sequence;
 use super::poll::Poll;
 use super::retry::Attempt;
 use super::{ReadError, Reader};
-use certda_core::{AppId, Certificate, Network, Request, Response, StatesAnswer};
+use certda_core::{AppId, Certificate, Network, Request, Response, StatesAnswer, ValidatorIndex};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl Reader {
@@ -28,38 +28,59 @@ impl Reader {
         let quorum = self.client.network.thresholds().quorum();
         let mut poll = Poll::new(self, request, quorum, attempt);
         let (network, mut responders) = (poll.network().clone(), BTreeSet::new());
-        let mut old_counts = BTreeMap::<_, usize>::new();
+        let mut counted_count = 0;
+        let mut old_renewals = vec![BTreeMap::new(); certificates.len()];
         while let Some(answer) = poll.receive_answer().await {
             let Response::States(states) = answer.response else {
                 continue;
             };
-            let mut renewals = take_renewals(&network, *states, app_id, from, certificates);
-            // Leaked keys could renew a state for ever (H8).
-            renewals.retain(|index, own| {
-                !network.is_old_epoch(own.epoch) || {
-                    let count = old_counts
-                        .entry((*index, network.compute_expiry_time(own)))
-                        .or_default();
-                    *count += 1;
-                    *count > network.thresholds().max_faulty()
-                }
-            });
+            let renewals = take_renewals(&network, *states, app_id, from, certificates);
             if !renewals.is_empty() {
                 let unverified = renewals.values().cloned().collect();
                 if self.verify_all_certificates(unverified).await.is_none() {
                     continue;
                 }
             }
-            for (index, certificate) in renewals {
-                certificates[index] = certificate;
+            for (index, renewal) in renewals {
+                match network.is_old_epoch(renewal.epoch) {
+                    true => drop(old_renewals[index].insert(answer.validator, renewal)),
+                    false => certificates[index] = renewal,
+                }
             }
             responders.insert(answer.validator);
-            if responders.len() >= quorum {
+            let mut counted = responders.clone();
+            for (known, renewals) in certificates.iter_mut().zip(&mut old_renewals) {
+                apply_old_renewals(&network, known, renewals);
+                // Such a renewal may be true, so its answer does not count (H6).
+                let unexpired = renewals.iter().filter(|(_, own)| !self.is_expired(own));
+                unexpired.for_each(|(validator, _)| _ = counted.remove(validator));
+            }
+            counted_count = counted.len();
+            if counted_count >= quorum {
                 return Ok(());
             }
         }
-        Err(poll.describe_missing_quorum(responders.len()))
+        Err(poll.describe_missing_quorum(counted_count))
     }
+}
+
+/// Leaked keys could renew a state for ever, so `known` becomes the latest of `renewals` that `f + 1` of
+/// them reach (H8). Only the later ones remain.
+fn apply_old_renewals(
+    network: &Network,
+    known: &mut Certificate,
+    renewals: &mut BTreeMap<ValidatorIndex, Certificate>,
+) {
+    let get_end = |certificate: &Certificate| network.compute_expiry_time(certificate);
+    let mut sorted = Vec::from_iter(renewals.values());
+    sorted.sort_by_key(|own| get_end(own));
+    let reached = sorted
+        .into_iter()
+        .nth_back(network.thresholds().max_faulty());
+    if let Some(renewal) = reached.filter(|own| get_end(own) > get_end(known)) {
+        *known = renewal.clone();
+    }
+    renewals.retain(|_, own| get_end(own) > get_end(known));
 }
 
 /// For each index of `known`, the certificate in `answer` that expires last, if that is later. Unverified.

@@ -28,7 +28,11 @@ impl DeferredPromises {
         let claims = OldClaims::new(network, self.0.values().filter_map(|own| own.head.as_ref()));
         let rank_report = |(validator, report): (_, RoundPromise)| {
             let head = report.head.as_ref().filter(|head| claims.is_credible(head));
-            (head.map(|head| claims.rank_claim(head)), validator, report)
+            (
+                head.map(|head| claims.count_support(head)),
+                validator,
+                report,
+            )
         };
         let mut deferred = Vec::from_iter(std::mem::take(&mut self.0).into_iter().map(rank_report));
         // The credible heads come first, since they may cover the others.

@@ -277,17 +277,74 @@ async fn leaked_keys_forge_no_epoch_of_a_head() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a state has the promise of another epoch")]
-async fn known_issue_leaked_keys_forge_the_epoch_of_a_state() {
+async fn leaked_keys_forge_no_epoch_of_a_state() {
     let epochs = forge_epoch_of_head();
     for _ in 0..20 {
         let state = epochs.create_reader().get_state(epochs.app_id, 2).await;
-        assert_eq!(
-            state.unwrap().epoch,
-            Epoch::FIRST,
-            "known issue: a state has the promise of another epoch"
-        );
+        assert_eq!(state.unwrap(), epochs.states[2]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaked_keys_forge_no_timestamp_inside_a_replayed_range() {
+    let epochs = Epochs::in_epoch_2(None);
+    let state = &epochs.states[1];
+    let forged = (epochs.network).certify_subject_at(state.subject, state.timestamp - RETENTION);
+    (epochs.network).update_validators(LIARS, |own| own.drop_block(state));
+    epochs.store_certificate(LIARS, &forged);
+    for _ in 0..20 {
+        let states = epochs.replay_states(epochs.create_reader()).await;
+        assert_eq!(states, epochs.states);
+    }
+}
+
+/// The liars and the first four correct validators answer first, and one of those lacks the head.
+#[tokio::test(start_paused = true)]
+async fn leaked_keys_forge_no_timestamp_of_a_head_beside_a_lagging_validator() {
+    let epochs = Epochs::in_epoch_2(None);
+    let head = epochs.certify_successor(2);
+    let later = (epochs.network).certify_subject_at(head.subject, head.timestamp + RETENTION);
+    epochs.store_certificate(LIARS, &later);
+    epochs.store_certificate(4..10, &head);
+    let round_trip = Duration::from_millis(50);
+    (epochs.network).set_behavior(7..10, Behavior::Distant { round_trip });
+    let result = epochs.create_reader().get_head(epochs.app_id).await;
+    assert_eq!(result.unwrap(), head);
+}
+
+/// Completions gave the correct validators three timestamps, and none is on `f + 1` of them.
+#[tokio::test(start_paused = true)]
+async fn an_old_state_with_several_true_timestamps_is_read_while_f_validators_are_silent() {
+    let epochs = Epochs::in_epoch_2(None);
+    let first = epochs.certify_successor(2);
+    let copies = [(3..6, 0), (6..7, 1), (7..10, 2)].map(|(validators, offset_ms)| {
+        let timestamp = Timestamp(first.timestamp.0 + offset_ms);
+        let copy = epochs.network.certify_subject_at(first.subject, timestamp);
+        epochs.store_certificate(validators, &copy);
+        copy
+    });
+    epochs.network.set_behavior(LIARS, Behavior::Silent);
+    let (reader, app_id) = (epochs.create_reader(), epochs.app_id);
+    assert_eq!(reader.get_head(app_id).await.unwrap(), copies[1]);
+    assert_eq!(reader.get_state(app_id, 3).await.unwrap(), copies[1]);
+    let view = reader.get_app(app_id).await.unwrap();
+    assert_eq!(view.head.as_ref(), Some(&copies[1]));
+}
+
+/// Only `f` of the first `q` answers have the renewal, and every fragment is gone.
+#[tokio::test(start_paused = true)]
+async fn an_old_renewal_that_liars_and_a_lagging_validator_lack_prevents_an_expiry() {
+    let epochs = Epochs::in_epoch_2(Some(RETENTION));
+    let (network, state) = (&epochs.network, &epochs.states[1]);
+    sleep(2 * RETENTION).await;
+    network.update_all(|own| own.drop_block(state));
+    epochs.store_certificate(4..10, &network.certify_subject(state.subject));
+    let round_trip = Duration::from_millis(50);
+    network.set_behavior(7..10, Behavior::Distant { round_trip });
+    assert_matches!(
+        epochs.create_reader().get_certified_blob(state).await,
+        Err(ReadError::Unavailable { .. })
+    );
 }
 
 /// Validator 3 alone has the certificate, which has ended its lock. With it, seven validators answer.

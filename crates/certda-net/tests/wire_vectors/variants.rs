@@ -291,7 +291,14 @@ pub fn list_responses() -> Vec<Response> {
             boot_id: BOOT_ID,
             lock: Some(Box::new(create_prepared_amendment())),
         },
-        Response::Confirmations(List(vec![true, false])),
+        Response::Confirmations(List(vec![
+            Some(CertificateTimes {
+                timestamp: Timestamp(4),
+                retained_until: Timestamp(5),
+                expires_at: Timestamp(6),
+            }),
+            None,
+        ])),
         Response::HeadChanges(Box::new(HeadChanges {
             heads: List(Vec::from_iter(create_app_state().head)),
             cursor: FEED_CURSOR,

@@ -8,8 +8,9 @@ use super::transport::SimulatedTransport;
 use super::world::World;
 use crate::forgery::forge_header;
 use certda_core::{
-    AppId, BlobId, Bucket, BucketHash, BucketSummary, Certificate, CertificateKey, Credential,
-    Epoch, List, Principal, Request, Response, StateHeader, Subject, Timestamp, ValidatorIndex,
+    AppId, BlobId, Bucket, BucketHash, BucketSummary, Certificate, CertificateKey,
+    CertificateTimes, Credential, Epoch, List, Principal, Request, Response, StateHeader, Subject,
+    Timestamp, ValidatorIndex,
 };
 use certda_net::Transport;
 use certda_validator::Validator;
@@ -132,7 +133,14 @@ impl Forger {
             (Request::GetIntents { app_id }, Response::RoundPromise(promise)) => {
                 self.forge_head(*app_id, &mut promise.head);
             }
-            (_, Response::Confirmations(confirmations)) => confirmations.0.fill(true),
+            (Request::ConfirmCertificates { claims }, Response::Confirmations(confirmations)) => {
+                let network = self.validator.get_network();
+                let epoch = Epoch(network.epoch().0.saturating_sub(2));
+                for (claim, confirmation) in claims.0.iter().zip(&mut confirmations.0) {
+                    let timestamp = claim.get_key().timestamp;
+                    *confirmation = Some(CertificateTimes::new(network, timestamp, epoch));
+                }
+            }
             (Request::GetSummaries { parent }, response) if has_inventory && parent.level > 0 => {
                 *response = Response::Summaries(List(vec![BucketSummary {
                     bucket: Bucket::from_timestamp(self.timestamp, parent.level - 1),

@@ -5,8 +5,8 @@
 use crate::completion::is_covered;
 use crate::validator::Validator;
 use certda_core::{
-    AcceptedCertificate, Certificate, CertificateClaim, EpochAnswers, List, MAX_LIST_LENGTH,
-    OldCertificate, Refusal, Request, Response,
+    AcceptedCertificate, Certificate, CertificateClaim, CertificateCopies, CertificateTimes, Epoch,
+    EpochAnswers, List, MAX_LIST_LENGTH, Network, OldCertificate, Refusal, Request, Response,
 };
 use certda_net::JobClass;
 use certda_store::{Store, StoreError};
@@ -29,16 +29,35 @@ pub(crate) struct Confirmations {
     pub is_inconclusive: bool,
 }
 
-fn is_claim_stored(store: &Store, claim: &CertificateClaim) -> Result<bool, StoreError> {
-    if store.contains_certificate(&claim.get_key())? {
-        return Ok(true);
-    }
-    let CertificateClaim::Expired { header, .. } = claim else {
-        return Ok(false);
+/// The answers about one certificate.
+struct Tally {
+    times: CertificateTimes,
+    is_expired: bool,
+    copies: CertificateCopies,
+}
+
+/// The times of the certificate with which `store` answers `claim`.
+fn read_stored_times(
+    store: &Store,
+    network: &Network,
+    claim: &CertificateClaim,
+) -> Result<Option<CertificateTimes>, StoreError> {
+    let key = claim.get_key();
+    let compute_times = |own: Certificate| CertificateTimes::from_certificate(network, &own);
+    // The index has no epochs, and a certificate takes a disk read.
+    let stored = match network.has_retention_changed() {
+        true => store.read_certificate(&key)?.map(compute_times),
+        false => (store.contains_certificate(&key)?)
+            .then(|| CertificateTimes::new(network, key.timestamp, Epoch::FIRST)),
+    };
+    let (None, CertificateClaim::Expired { header, .. }) = (stored, claim) else {
+        return Ok(stored);
     };
     let last_expired = store.read_last_expired(header.app_id)?;
-    let last_sequence = last_expired.and_then(|last| Some(last.subject.state_header()?.sequence));
-    Ok(last_sequence >= Some(header.sequence))
+    let reaches_sequence = |last: &Certificate| {
+        (last.subject.state_header()).is_some_and(|own| own.sequence >= header.sequence)
+    };
+    Ok(last_expired.filter(reaches_sequence).map(compute_times))
 }
 
 impl Validator {
@@ -46,17 +65,18 @@ impl Validator {
         &self,
         claims: Vec<CertificateClaim>,
     ) -> Result<Response, Refusal> {
+        let network = self.network.get_latest();
         let heads = Vec::from_iter(claims.iter().map(|claim| match claim {
-            CertificateClaim::Head { header, timestamp } => {
+            CertificateClaim::Head { header, .. } => {
                 let state = self.log.lock_app(header.app_id);
                 let head = (state.head.as_ref()).filter(|_| state.head_header() == Some(header));
-                head.is_some_and(|head| head.timestamp >= *timestamp)
+                head.map(|head| CertificateTimes::from_certificate(&network, head))
             }
-            _ => false,
+            _ => None,
         }));
         let read = move |store: &Store| {
             (claims.iter().zip(heads))
-                .map(|(claim, is_head)| Ok(is_head || is_claim_stored(store, claim)?))
+                .map(|(claim, head)| Ok(read_stored_times(store, &network, claim)?.or(head)))
                 .collect()
         };
         let confirmations = self.run_on_store(JobClass::Read, read).await?;
@@ -105,8 +125,7 @@ impl Validator {
             return result;
         }
         for chunk in certificates.chunks(MAX_LIST_LENGTH) {
-            let claims = chunk.iter().map(|old| create_claim(old.certificate()));
-            let answers = self.poll_claims(claims.collect(), timeout).await;
+            let answers = self.poll_claims(chunk, &create_claim, timeout).await;
             let is_short = answers.answers().len() < self.network.thresholds().restart_peer_count();
             for (index, old) in chunk.iter().enumerate() {
                 match old.confirm_claim(&answers, |confirmations| confirmations[index]) {
@@ -122,36 +141,47 @@ impl Validator {
     }
 
     /// Asks `f + 1` peers, and another one for each that does not confirm every claim. Each answer has
-    /// an item for each claim.
+    /// an item for each of `certificates`.
     async fn poll_claims(
         &self,
-        claims: Vec<CertificateClaim>,
+        certificates: &[OldCertificate],
+        create_claim: impl Fn(&Certificate) -> CertificateClaim,
         timeout: Duration,
-    ) -> EpochAnswers<Vec<bool>> {
+    ) -> EpochAnswers<Vec<Option<CertificateTimes>>> {
         let (mut answers, started_at) = (EpochAnswers::new(&self.network), Instant::now());
         let required_count = self.network.thresholds().max_faulty() + 1;
-        let mut missing_counts = vec![required_count; claims.len()];
+        let certificates = certificates.iter().map(OldCertificate::certificate);
         let request = Request::ConfirmCertificates {
-            claims: List(claims),
+            claims: List(certificates.clone().map(create_claim).collect()),
         };
+        let mut tallies = Vec::from_iter(certificates.map(|certificate| Tally {
+            times: CertificateTimes::from_certificate(answers.network(), certificate),
+            is_expired: self.is_certificate_expired(certificate),
+            copies: CertificateCopies::default(),
+        }));
         let ask_peer = |peer| {
             let response = self.transport.call(peer, &request);
             async move { (peer, response.await) }
         };
         let mut peers = self.shuffle_peers().into_iter();
         let mut calls = FuturesUnordered::new();
-        while let Some(&missing_count) = missing_counts.iter().max().filter(|count| **count > 0) {
+        loop {
+            let supports = tallies
+                .iter()
+                .map(|own| own.copies.count_support(own.times));
+            let missing_count = required_count - supports.fold(required_count, usize::min);
+            if missing_count == 0 {
+                break;
+            }
             let added_count = missing_count.saturating_sub(calls.len());
             calls.extend(peers.by_ref().take(added_count).map(ask_peer));
             tokio::select! {
                 biased;
                 answer = calls.next() => match answer {
-                    Some((peer, Ok(Response::Confirmations(List(confirmations)))))
-                        if confirmations.len() == missing_counts.len() =>
+                    Some((peer, Ok(Response::Confirmations(List(mut confirmations)))))
+                        if confirmations.len() == tallies.len() =>
                     {
-                        for (count, is_confirmed) in missing_counts.iter_mut().zip(&confirmations) {
-                            *count = count.saturating_sub((*is_confirmed).into());
-                        }
+                        self.count_confirmations(&mut tallies, &mut confirmations);
                         if answers.insert_answer(peer, confirmations).is_err() {
                             break;
                         }
@@ -166,6 +196,25 @@ impl Validator {
             }
         }
         answers
+    }
+
+    /// An expired certificate promises nothing, so another expired one counts as an equal copy. Otherwise
+    /// a head that under `2f + 1` validators hold with different timestamps would never reach the others.
+    fn count_confirmations(
+        &self,
+        tallies: &mut [Tally],
+        confirmations: &mut [Option<CertificateTimes>],
+    ) {
+        let agreed_time = self.get_agreed_time();
+        for (tally, confirmation) in tallies.iter_mut().zip(confirmations) {
+            let Some(times) = confirmation else { continue };
+            if tally.is_expired
+                && (self.is_expired(times.timestamp) || Some(times.expires_at) < agreed_time)
+            {
+                *times = tally.times;
+            }
+            tally.copies.add_copy(*times);
+        }
     }
 
     /// Whether a peer that lists one of the `unconfirmed` certificates may have data that this validator
