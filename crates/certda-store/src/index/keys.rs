@@ -1,26 +1,48 @@
 //! The index's keys: a table byte, then big-endian fields, so that byte order is field order.
+//!
+//! Each table's comment has the fields of its key, and then its value. A location is a segment id, an
+//! offset and a length, each a `u32`. The checkpoint's envelope has the format version of all tables
+//! but `APPS` and `BLOBS`, whose entries have their own. Expired entries of `BLOBS`, `STATES` and
+//! `USAGE` count as absent, and stay until a merge of the index drops them.
 
 use super::overlay::decode_value;
 use crate::{MissingBlob, log::SegmentId};
 use certda_core::{AppId, BlobId, Bucket, CertificateKey, SubjectHash, Timestamp};
 use std::io;
 
+/// App id: the envelope of the app's state, which `apps` encodes.
 pub(crate) const APPS: u8 = b'a';
+/// Blob id: the fragment's location, the latest promise and certificates, and whether the blob is missing.
 pub(crate) const BLOBS: u8 = b'b';
+/// Timestamp and subject hash: the certificate's location.
 pub(crate) const CERTIFICATES: u8 = b'c';
+/// App id and sequence: the timestamp and the location of the state's latest certificate.
 pub(crate) const STATES: u8 = b'd';
+/// App id: the highest expired certificate.
 const LAST_EXPIRED: u8 = b'e';
+/// Segment id and app id: the highest certificate in that segment. Only with a retention.
 const SEGMENT_HEADS: u8 = b'f';
+/// Segment id: its salt, lengths, latest timestamp, damaged ranges, and bytes in each time slot.
 pub(crate) const SEGMENTS: u8 = b'g';
+/// Bucket level and index: the `BucketSummary`.
 const SUMMARIES: u8 = b'h';
+/// App id: a sequence below which the app has no stored state. Only with a retention.
 const STATE_FLOORS: u8 = b'i';
+/// The envelope of the latest `Record::Agreement`.
 pub(crate) const AGREEMENT_KEY: &[u8] = b"j";
+/// The log's id, if it has had a segment directory.
 pub(crate) const LOG_ID_KEY: &[u8] = b"k";
+/// The envelope of the leaves whose summaries, and those of their ancestors, are stale. Absent if there are none.
 pub(crate) const CHANGED_LEAVES_KEY: &[u8] = b"l";
+/// Holder count, timestamp and blob id: an empty value. This table is the missing list.
 pub(crate) const MISSING: u8 = b'm';
+/// Time slot and app id: the count and the bytes of the app's blobs.
 pub(crate) const USAGE: u8 = b'n';
+/// Segment id: the salt of a segment that may be in a segment directory, and whether it has expired.
 pub(crate) const MOVED_SEGMENTS: u8 = b'p';
+/// The envelope of the end of the scrub pass, and of the ranges that await verification. Absent if there are none.
 pub(crate) const CHECKS_KEY: &[u8] = b"r";
+/// The envelope of the checkpoint: the log position, the counts, the expiry clock and the positions of the passes.
 pub(crate) const CHECKPOINT_KEY: &[u8] = b"z";
 
 fn build_key(table: u8, fields: &[&[u8]]) -> Vec<u8> {

@@ -1,4 +1,6 @@
 //! The peers that each round of the current full comparison still waits for, and why.
+//!
+//! The status and the manual call a round a *phase*, to distinguish it from a writer's round.
 
 use crate::completion::AwaitedVotes;
 use certda_core::{Epoch, RecoveryProgress, ValidatorIndex};
@@ -74,7 +76,7 @@ impl Pass {
         let waits = Vec::from_iter(waits.into_iter().filter_map(describe_peers));
         RecoveryProgress {
             reason: format!(
-                "{COMPARISON_REASON}, round {round_number}: {completed_count} of {} done; waiting for {}",
+                "{COMPARISON_REASON}, phase {round_number}: {completed_count} of {} done; waiting for {}",
                 self.required_count,
                 waits.join(", and for ")
             ),
@@ -211,7 +213,7 @@ mod tests {
         progress.record_peer_status(second, PEERS[2], PeerStatus::HasUnresolvedVotes);
         assert_eq!(
             progress.describe_wait().reason,
-            "comparing its inventory with its peers', round 2: 1 of 2 done; waiting for \
+            "comparing its inventory with its peers', phase 2: 1 of 2 done; waiting for \
              validators 3 to resolve their earlier votes, and for validators 2 to answer"
         );
         progress.record_peer_status(second, PEERS[2], PeerStatus::Compared);
@@ -219,7 +221,7 @@ mod tests {
             progress
                 .describe_wait()
                 .reason
-                .contains("round 3: 0 of 2 done")
+                .contains("phase 3: 0 of 2 done")
         );
     }
 }

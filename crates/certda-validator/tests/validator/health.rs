@@ -126,7 +126,7 @@ async fn a_stalled_comparison_names_the_peers_that_it_waits_for() {
     tokio::time::sleep(Duration::from_secs(10)).await;
     assert_eq!(
         fixture.validator.get_status().recovery.unwrap().reason,
-        "comparing its inventory with its peers', round 1: 0 of 2 done; waiting for validators 1, 2, 3 to answer"
+        "comparing its inventory with its peers', phase 1: 0 of 2 done; waiting for validators 1, 2, 3 to answer"
     );
 }
 

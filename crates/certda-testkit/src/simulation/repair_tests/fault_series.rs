@@ -114,7 +114,7 @@ async fn the_third_round_proceeds_while_the_second_waits_for_holders() {
     let (restarted_at, mut third_round_counts) = (Instant::now(), Vec::new());
     let record_progress = || {
         let recovery = get_status(&world).and_then(|status| status.recovery);
-        let third_round = recovery.filter(|recovery| recovery.reason.contains("round 3"));
+        let third_round = recovery.filter(|recovery| recovery.reason.contains("phase 3"));
         third_round_counts.extend(third_round.map(|recovery| recovery.completed_count));
         is_ready(&world)
     };
