@@ -5,6 +5,9 @@ at its own time. [docs/](../docs) describes the present.
 
 [bugs/](bugs) has one file for each bug: who found it, how it showed, its cause, the fix or the failed attempts, and its test.
 
+Earlier entries use "promise" for a storage obligation or for joining a round, "round" for any repeated exchange, and "liar" for a Byzantine
+validator. The [glossary](../docs/glossary.md) has the present terms. T1, T2 and so on name the [performance targets](performance-release-0.1.md#separate-machines).
+
 ## Design and protocol
 
 | File | Subject |
@@ -30,8 +33,6 @@ at its own time. [docs/](../docs) describes the present.
 | [encoding-reports.md](encoding-reports.md) | Certifying an invalid encoding on request |
 | [settlement-review.md](settlement-review.md) | An independent review of range proofs and settlement |
 | [speed-review.md](speed-review.md) | An independent review of the AVX2 lanes, key tables, cheaper passes and relays |
-| [removed-tests/review.md](removed-tests/review.md) | An independent review of the tests that changed with the writer |
-| [removed-tests/epoch-changes.md](removed-tests/epoch-changes.md) | The checks that changed when the simulation began to change epochs |
 | [large-proofs.md](large-proofs.md) | Certifying a large proof of an invalid encoding |
 | [forced-recovery.md](forced-recovery.md) | Recovery after more than f lost disks |
 | [following-epochs.md](following-epochs.md) | How a client learns of an amendment, and where it stores it |
@@ -51,7 +52,7 @@ at its own time. [docs/](../docs) describes the present.
 | [write-path.md](write-path.md) | The write path on one machine |
 | [request-path.md](request-path.md) | A validator's CPU for a block: batches that adapt to the load, the allocator, shards, and the remaining profile |
 | [performance-release-0.2.md](performance-release-0.2.md) | Figures of release 0.2.0 on one machine |
-| [performance-release-0.1.md](performance-release-0.1.md) | Performance figures of release 0.1 and earlier commits |
+| [performance-release-0.1.md](performance-release-0.1.md) | Performance figures of release 0.1 and earlier commits, with their [plots and data](release-0.1-plots) |
 | [certificate-submission.md](certificate-submission.md) | From the quorum to the submitted certificate |
 | [writer-cost.md](writer-cost.md) | The writer's CPU for a block, and the start of a command |
 | [backlog.md](backlog.md) | Draining a backlog beside slow validators |
@@ -150,3 +151,29 @@ at its own time. [docs/](../docs) describes the present.
 | [newcomer-check.md](newcomer-check.md) | Following the docs as a new user |
 | [independent-reviews.md](independent-reviews.md) | Independent reviews |
 | [test-changes.md](test-changes.md) | Changing a test without weakening it |
+
+## Removed and changed tests
+
+Each file records why a test was removed or changed, and what covers its scenario now.
+
+| File | Subject |
+|---|---|
+| [removed-tests/admission.md](removed-tests/admission.md) | Tests of the validator's admission that were replaced |
+| [removed-tests/congestion-window.md](removed-tests/congestion-window.md) | Changed tests: the congestion window |
+| [removed-tests/contract-epochs.md](removed-tests/contract-epochs.md) | Tests changed with the contracts' epochs |
+| [removed-tests/epoch-changes.md](removed-tests/epoch-changes.md) | Simulation checks that changed with epochs |
+| [removed-tests/following-epochs.md](removed-tests/following-epochs.md) | Tests changed when clients began to follow epochs |
+| [removed-tests/gateway.md](removed-tests/gateway.md) | Removed tests: gateway |
+| [removed-tests/known-issues.md](removed-tests/known-issues.md) | Expected failures that became ordinary tests |
+| [removed-tests/model-check.md](removed-tests/model-check.md) | Tests removed from the model check |
+| [removed-tests/poller.md](removed-tests/poller.md) | Tests that changed with the pool's poller |
+| [removed-tests/probes-and-large-frames.md](removed-tests/probes-and-large-frames.md) | Tests that changed beside the probes and the rebuild |
+| [removed-tests/rebuild.md](removed-tests/rebuild.md) | Tests that the rebuild changed |
+| [removed-tests/request-path.md](removed-tests/request-path.md) | Tests removed with the commit interval and the signing queue |
+| [removed-tests/review.md](removed-tests/review.md) | Independent review of the removed and changed tests |
+| [removed-tests/store.md](removed-tests/store.md) | Tests removed from the stored formats |
+| [removed-tests/testkit.md](removed-tests/testkit.md) | Removed and changed tests: the test kit |
+| [removed-tests/typescript-client.md](removed-tests/typescript-client.md) | Changed tests: TypeScript client |
+| [removed-tests/validator.md](removed-tests/validator.md) | Tests removed from the validator and from core's signatures |
+| [removed-tests/wire.md](removed-tests/wire.md) | Removed tests: transport, command line and promise check |
+| [removed-tests/writer.md](removed-tests/writer.md) | Tests of the writer that were removed or changed with its log |

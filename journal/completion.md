@@ -137,3 +137,39 @@ A validator that stores or renews a fragment for a completion charges the blob t
 debt, a voter first checks that `k` validators claim the blob, and locks no new header. It then takes a peer's next blob only once the last one is certified, or after `k` times its cost.
 A `ready` validator charges repair too, at twice the quota with a burst of 120 s. An app with 128 recent overdue votes gets `too_many_unresolved`,
 and its blobs are completed only if `k` validators claim them. With 128 uncertified ancestors, a completion locks no new header.
+
+## Every outcome and charge in release 0.3.0
+
+The [manual](../docs/repair.md#completion) has the main cases. These are the details.
+
+1. A vote with no certificate after 4 s is *overdue*. Its holders act in turn, and poll all validators with `GetPromises`.
+   All but the first 16 wait for the end of the vote window, unless a peer is recovering.
+2. If `k` claim the blob, the holder retrieves it, sends `Complete` to all with the missing fragments, and submits the certificate.
+   A blob whose vote window has closed takes two rounds: a quorum signs *receipts* for its fragments, and then votes on seeing them.
+   With a retention, a header keeps its app's timestamp for half of the vote window. A vote at a later one is also an unresolved vote for the blob from then.
+   If the app signs the proposal again, the earlier one is completed first.
+   A proposal from clocks that were ahead needs the voter's own promise from its timestamp, or those of `k` validators. Its header and its blob keep that timestamp, and take the two rounds.
+
+Holders also complete the blob of an intent, so that a takeover can retrieve it after disks are replaced. It is overdue after `vote_window` plus twice
+`clock_allowance`, or after 4 s if a recovering peer waits for it. An intent with an invalid signature is ignored.
+
+| Result | Then |
+|---|---|
+| More than `n - k` validators have no fragment, after the vote window | No certificate exists. The vote is settled. A header is kept, and completed if its blob is posted again |
+| The same, but the validator has found damage or restarted since its vote, and `k` validators may have voted | The vote is kept for seven days, in case the fragments become readable. It withholds the denial, and delays no `ready` |
+| The blob is an invalid encoding | Its [proof](../docs/repair.md#invalid-encodings) is certified, and stands for the fragments in a state's completion |
+| With a retention, a vote for a header is later than the header's certificate | The state is completed again, like an ancestor |
+| The vote has expired | It delays no peer. It is kept until its fragment may be deleted, in case the clocks are set back |
+| A certified state has ancestors without certificates | They are completed like pending headers, up to 32 at a time, with up to 4 MiB of blobs to retrieve, and delay recovering peers until then. Their holders deny none of their blobs. One that is given up counts as an undecided blob, and so do those below it |
+| Rival locks keep a header from a quorum | Its blob is certified. The header is retried, up to an hour apart |
+| The holders deliver, and too few validators vote | It is retried, up to 30 s apart, and delays recovering peers until it succeeds |
+| Validators claim the blob and do not deliver it, or are silent | After 60 s the blob is *undecided*. It delays no recovering peer, and shows in the holder's `warning`. The vote is kept, and retried every 30 s, at most 16 a second. Those claimants count again once they deliver a fragment |
+
+Completions are charged to the app's quota. A proposal older than 4 s first spends what the app has left unused, up to 10 minutes' worth. Before one causes debt, the voter asks its peers for the app's certificate, and if that exists, leaves the blob to repair.
+Repair on a `ready` validator and all other charges together have twice the quota, which accumulates from the validator's start, for up to a retention. Debt delays the app's new writes,
+and past 60 s of debt a completion needs `k` claims of its blob. Past 60 s of debt in requests, it locks no new header. An app with 128 overdue votes gets `too_many_unresolved`. So does one with more than 1,024
+undecided ones, until 200 s after the latest of them, plus 10 s for each in excess.
+
+A completion pauses for up to 1 s while signing and syncing a vote takes over 6 ms.
+While apps' certificates arrive late, a validator waits up to 30 s longer before it considers anything overdue. Once that extension reaches 10 s, all validators together
+examine only about one overdue vote a second, unless a recovering peer waits for them.

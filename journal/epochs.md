@@ -6,7 +6,7 @@ The committee was fixed. An operator who quit or leaked a key used up one of the
 The rules below were modelled before any code, in `crates/certda-core/tests/epoch_model`, and are the specification for that code.
 They replace a first design, in which the models and a review found [the faults listed below](#counterexamples).
 [An independent review](#an-independent-review) then corrected them again. Its own corrections have had no second review.
-A rule marked *not modelled* has only been reviewed. S1 to S18 are in the [fault model](../docs/fault-model.md#safety-rules).
+A rule marked *not modelled* has only been reviewed. S1 to S18 are in the [safety rules](../docs/safety-rules.md).
 
 A *seat* is a validator index. n, k and the network id never change. An *amendment* ends one *epoch* and defines the committee of the next.
 Epoch 0 is the first network file. A *new seat* is one whose validator starts without the previous validator's directory.

@@ -235,3 +235,16 @@ Product at `b30a5ee`, release build.
 | `app-crashes` | 2, 30 s | Passed: 75 certified, 0 failed |
 
 The load average was 290 to 394. Not run at 100 validators: `adversaries`, `lost-lock`, `bit-flips`, `full-disk`, `pipelining` and `lost-directories`.
+
+## Tests of faults beyond the assumptions
+
+Each shows an outcome that the [fault model](../docs/fault-model.md#beyond-the-assumptions) states.
+
+| What happens | Outcome | Test |
+|---|---|---|
+| More than f disks are lost, with every correct signer of a blob whose certificate was never submitted | By its id it reads as not found | `after_the_loss_of_all_its_signers_*` |
+| At least q validators lose their latest states, as in a restore from backups | Repeated posts restore the blobs and the last state only. Replays and `audit availability` exit with 3 until the others expire | `a_state_below_the_head_*` |
+| A quorum's clocks were ahead under an earlier release, which then deleted a blob early | By its id it reads as not found, and by its certificate as unavailable | `a_blob_that_an_earlier_release_*` |
+| A validator is rolled back without `--recover` | It tells a new writer that it has no binding lock on a header that it signed, and counts among the f | `after_an_undetected_rollback_a_validator_*` |
+| The same, to a snapshot from before its first start | It can be `ready` without a blob that it signed in the last vote window, until completion restores the fragment | `after_a_rollback_to_before_*` |
+| A gateway has another network's file, and that network's id as `--network-id` | Valid Alt-DA commitments of version 0 get 418 | `a_network_id_from_the_wrong_file_*` |

@@ -105,3 +105,16 @@ The certificate links the invalid blob to the proof's blob, which is read and re
   delay a download that takes under 60 s by up to 33 minutes, and a slower one by up to 19 hours. Until a proof is certified, readers build it from the fragments.
 - Voters may never learn of a blob without a certificate. Its proof is given up after 30 s plus the duration of the uploads
   at 1 MiB a second, until the next request. If a certified blob's proof is waiting, it gets one round only.
+
+## Admission, renewal and limits in release 0.3.0
+
+A validator that has never seen the invalid blob needs the app's signature from the proposer or, past 60 s of debt, `k` validators that hold the blob or accepted its proof.
+With a retention, a later upload renews the proof in the same way, and a proof takes a future timestamp that `k` validators have promised the blob from.
+If the proposer hides the certificate, the voters [complete](../docs/repair.md#completion) the proof's blob, which then has a blob certificate in the app's name.
+
+A validator without a fragment votes for a state on the invalid blob only if it holds its fragment of that app's proof. With a retention, the proof's
+certificate must also be as late as the vote, so the completer first renews it (`RenewProof`).
+
+- A proof above 4 MiB is downloaded to a scratch file, so no proposer waits for another. These files take up to half of the writable space, and 7 GiB suffice for 34 largest proofs.
+  With less, 33 slow proposers can by calculation delay a proof, and the `ready` of a validator that lacks the blob, by up to 19 hours.
+- The proof of an uncertified blob is given up after about 30 s, or once more than `f` voters find too few holders, until the next request.

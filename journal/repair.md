@@ -450,3 +450,35 @@ A decoded blob serves only the validators that already have its certificate.
 | Decoding for one requester, each hour | 4 times its share of the stored history, and at least 64 MiB |
 | Proofs of invalid encodings from one peer | One at a time, 256 KiB a second, and at least one a minute. 60 s for each list of fragments |
 | Proofs that a repairer holds | It proposes one at a time. It queues at most 16, or 64 MiB, for certified and again for uncertified blobs |
+
+## The full comparison in release 0.3.0
+
+The [manual](../docs/repair.md#finding-what-is-missing) and the status call these rounds *phases*, since a round orders an app's writers.
+
+It compares with one peer every second. After a start or damage it makes a *full comparison*, with `2f` peers (`2f + 1` after a loss of locks).
+That has a second round, which counts a peer only once the peer has [resolved](../docs/repair.md#completion) its
+earlier votes: a hidden certificate may hold a vote that this validator forgot. It need not wait for uploads that began after a loss of locks.
+After a restart, a third round begins one vote window later, with the peers that the second has counted. While apps write, it asks a peer every 200 ms, or up to 700 ms if votes are slow.
+Under load, `ready` thus follows a restart of one of 100 validators after about 55 s, and later on a saturated machine.
+Until then its status, and its log every 15 s, name the round, the peers that have not answered, and those with unresolved votes.
+
+A comparison covers every unexpired certificate, with future timestamps too. Comparison, repair and `ready` judge expiry by the
+[agreed time](../docs/storage.md#retention), not by the validator's own clock. If that time is set back, or the retention grows, the validator makes a full comparison again.
+After a change of the retention, a blob can be missing past its certificate's promise. Its repair ends once k holders are ruled out, and it delays `ready` by 60 s if they neither are nor deliver.
+
+| The validator | From when |
+|---|---|
+| Reports a complete history of certificates | The first round has ended |
+| Denies a blob, instead of answering `CatchingUp` (S7) | The second round has ended, and the blob is [undecided](../docs/repair.md#completion) neither here nor, since that round, at a peer. Until a further round one vote window after the start, `2f` peers must lack the blob too. With a retention, its clock must not be far behind the agreed time |
+| Reports `ready` | That further round has ended (at the first start after `--init`, the second), and it lacks no fragment of an unexpired blob that was certified by then, or of an unresolved vote of its own |
+
+The store records each loss until the validator is `ready` and those peers have resolved their undecided blobs, so a restart in between does not skip the second round. An undetected rollback has none.
+Writes that a `ready` validator misses show only in `repair_backlog`.
+
+A validator adopts its peers' intents after a loss of locks, and only confirmed ones after a restart. It removes a prepared intent
+without its fragment once n - `fast_quorum` + f + 1 peers lack the intent.
+
+Two further limits:
+
+- A validator with more than 131,072 undecided blobs does not count toward a peer's second round.
+- A repairer has 10 s to read a blob for a peer. A validator that repairs itself doubles that after each timeout, up to 320 s, so 64 MiB needs a downlink of at least 1.7 Mbit/s.

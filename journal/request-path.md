@@ -224,3 +224,8 @@ The CPU is an Intel Xeon. Other work may have shared it during the first `post_b
 | p99, ms | 116, 109, 110 | 110, 104, 104 | 120 |
 | Validator CPU, us a block | 587, 506, 536 | 474, 445, 439 | |
 | Writer CPU, ms a block | 18.1, 16.9, 17.4 | 14.8, 14.3, 14.3 | |
+
+## The synchronous path in release 0.3.0
+
+Admission, the check of the fragment and the voting rule are one synchronous call from the connection's task. Only a request that must wait,
+for its quota, its predecessor or a disk read, gets a future, which runs the same functions. Its answer then joins the next batch.

@@ -204,3 +204,16 @@ $benchmark checkpoint /tmp                           # 300 apps with up to 128 l
 
 With `--network FILE --validator INDEX`, `fill` writes an empty data directory that the real validator can
 start on. Its certificates have filler signatures, so peers refuse them.
+
+## Details of release 0.3.0 that the manual omits
+
+A start moves other programs' files that are named like `index/tables/*` or `index/v*` to `index/foreign-*`, and keeps all others.
+Segments use `O_DIRECT` and `fallocate` where the file system has them. A segment preallocates at most 64 MiB, or a 64th of the disk.
+On a tmpfs with 4 GiB free it only extends the file, and reserves no memory ahead.
+A start also indexes earlier segments that the checkpoint does not list, such as restored ones.
+A full disk rebuilds a lost index in memory, up to a million entries, which is about three for each block.
+A later vote within the slack of the retention reuses a stored fragment. One beyond it stores a new copy, so no app can pin a segment.
+
+A scrub pass covers what the log held when it began, and continues across restarts. It reads a sixteenth of `limits.scrub_bytes_per_second`,
+or up to the limit to finish within a day. At the default, a pass over 14 days of nominal load (5.9 TB) takes 49 hours.
+Without an intact `epochs`, nothing expires until the validator has learned the epoch in `format` again.

@@ -65,3 +65,7 @@ that work. The upgrade is no lock loss, unless the files' owner, mode or label c
 | A lock | A `Loss` lock, since it may or may not be a vote | |
 | A promise that no certificate covers | An unresolved vote without the app's signature, so that a hidden certificate's blob is still completed | One small read for each, at the start |
 | A blob entry, which lacks the size | Part of the usage counters | One small read for each, 1,024 a second in the background. The validator reports no usage until the last |
+
+## Versions 2 and 3
+
+From versions 2 and 3, locks and replacements stay valid, intents count as confirmed, an app's fence stays in force, and its cancellations apply until its first mark.
