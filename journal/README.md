@@ -40,6 +40,7 @@ validator. The [glossary](../docs/glossary.md) has the present terms. T1, T2 and
 | [changing-epochs.md](changing-epochs.md) | How a running validator changes its epoch, and where that differs from the rules |
 | [changing-retention.md](changing-retention.md) | What validators keep, and readers report, when an amendment changes the retention |
 | [epoch-review.md](epoch-review.md) | An independent review of old certificates, the retention, discarded grants and the probes |
+| [old-certificate-times.md](old-certificate-times.md) | Confirming the timestamp and the retention of an old certificate (H8) |
 | [epochs.md](epochs.md) | Changing the committee, and ending a key: the rules and their models |
 | [writer-keys.md](writer-keys.md) | Delegating to a replaceable key, with no change of the stored formats |
 
