@@ -41,7 +41,7 @@ use tokio::runtime::Builder;
 
 const EXIT_CODE_HELP: &str = "Exit codes: 0 success; 1 other error; 2 usage; 3 unavailable, \
     pending or outcome unknown; 4 not found or expired; 5 invalid certificate, proof or encoding; \
-    6 conflict with another state at that sequence.";
+    6 conflict with another state at that sequence; 7 app revoked or key replaced.";
 
 /// A validator network that certifies app chains' blobs and states
 #[derive(Parser)]
@@ -206,4 +206,15 @@ fn print_completions(shell: clap_complete::Shell) -> Result<()> {
 #[test]
 fn argument_definitions_are_consistent() {
     CommandLine::command().debug_assert();
+}
+
+#[test]
+fn the_help_lists_every_exit_code() {
+    let help = CommandLine::command().render_help().to_string();
+    let (_, exit_code_help) = help.split_once("Exit codes:").unwrap();
+    let listed_codes: Vec<u8> = (exit_code_help.split_whitespace())
+        .filter_map(|word| word.parse().ok())
+        .collect();
+    let expected_codes: Vec<u8> = (0..=crate::exit::ExitReason::Revoked as u8).collect();
+    assert_eq!(listed_codes, expected_codes);
 }
