@@ -43,8 +43,8 @@ and in one the validator recorded the epoch's end before anything could expire.
 Its peers were down, and within 7 s it had deleted its 1.5 MB of intact fragments, whose promises had over 9 minutes left. With three such validators the blocks were unreadable.
 The start also lowered the epoch in `format`, which was the only evidence. Now that epoch never decreases, and nothing expires until the validator has reached it.
 The cost: if no peer has that amendment, the validator deletes nothing, and counts each start as a lock loss, until the next one.
-With `format` lost too, nothing shows the later epoch. So after any lock loss, the periodic maintenance waits for the first agreed time, which takes a quorum in the validator's epoch.
-Waiting for the whole recovery could deadlock a full disk. A backlog of records still starts the maintenance, but only peers in that same epoch can cause one.
+With `format` lost too, nothing shows the later epoch. So after any lock loss, expiry waits for the first agreed time, which takes a quorum in the validator's epoch.
+Waiting for the whole recovery could deadlock a full disk. At first only the periodic maintenance waited, so a backlog of 12,000 records could still start a deletion. A review of the manual found that; now every pass runs, without its expiry.
 
 **Dating the end by the own clock** survived the first scenarios, because a validator whose clock is far behind does not count its inventory as compared, and records nothing.
 The rule is needed for a clock that is ahead: the record is durable, so one day of error kept the longer retention after the clock's correction. It has a test and a patch now.

@@ -130,6 +130,15 @@ impl Store {
     /// Checkpoints committed records to the index, prepares the next segment, and drops expired
     /// ones. Called about once a second; `elapsed` is monotonic time since `open`.
     pub fn maintain_storage(&self, now: Timestamp, elapsed: Duration) -> Result<(), StoreError> {
+        self.maintain_storage_until(Some(now), elapsed)
+    }
+
+    /// [`Self::maintain_storage`], in which nothing further expires if `now` is `None`.
+    pub fn maintain_storage_until(
+        &self,
+        now: Option<Timestamp>,
+        elapsed: Duration,
+    ) -> Result<(), StoreError> {
         self.remove_dropped_scratch_files();
         self.run_maintenance(|state| {
             let interval = elapsed.saturating_sub(state.elapsed);
@@ -141,7 +150,9 @@ impl Store {
                 .min(MAX_PREALLOCATED_BYTES);
 
             self.check_segment_files(state)?;
-            self.expire_entries(now, interval)?;
+            if let Some(now) = now {
+                self.expire_entries(now, interval)?;
+            }
             self.sweep_entries(committed.record_count - previous.record_count)?;
             self.backfill_usage()?;
             self.update_index(match committed.record_count == previous.record_count {

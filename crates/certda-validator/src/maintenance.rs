@@ -31,9 +31,7 @@ impl Validator {
             due_at = Instant::now() + CHECKPOINT_INTERVAL;
             self.log.record_maintenance_start();
             self.metrics.update_repair_rate();
-            if class == JobClass::Background && self.may_lack_longer_retention() {
-                continue;
-            }
+            let may_expire = !self.may_lack_longer_retention();
             let (now, agreed_time) = (self.advance_deletion_time(), self.get_agreed_time());
             let elapsed = started_at.elapsed();
             let maintain = move |store: &Store| {
@@ -45,7 +43,8 @@ impl Validator {
                 }
                 let evidence_result =
                     agreed_time.map_or(Ok(()), |time| store.restore_time_evidence(time.min(now)));
-                store.maintain_storage(now, elapsed).and(evidence_result)
+                (store.maintain_storage_until(may_expire.then_some(now), elapsed))
+                    .and(evidence_result)
             };
             let error = self.run_on_store(class, maintain).await.err();
             match &error {
