@@ -14,6 +14,9 @@ const DELEGATION_BURST: Duration = Duration::from_secs(2);
 /// limited, and would otherwise go to the first apps that sign at all.
 const TABLE_SIGNATURE_COUNT: u32 = 4;
 const SIGNATURE_WINDOW: Duration = Duration::from_secs(8);
+/// The table is then built after fewer than this many further signatures, selected by the app's id.
+/// A build costs as much as half a block, and after a start all apps qualify in the same second.
+const TABLE_DELAY_RANGE: u32 = 16;
 
 #[derive(Default)]
 pub(crate) struct AppKeys {
@@ -74,10 +77,12 @@ impl AppKeys {
     pub fn get_app_table(&self, app_id: AppId) -> Option<&SignerTable> {
         if self.app_table.get().is_none() {
             let (mut recent, now) = (self.recent_signatures.lock(), Instant::now());
-            recent.take_if(|(started_at, _)| now - *started_at > SIGNATURE_WINDOW);
+            recent.take_if(|(started_at, count)| {
+                *count < TABLE_SIGNATURE_COUNT && now - *started_at > SIGNATURE_WINDOW
+            });
             let (_, count) = recent.get_or_insert((now, 0));
             *count += 1;
-            if *count < TABLE_SIGNATURE_COUNT {
+            if *count < TABLE_SIGNATURE_COUNT + u32::from(app_id.0[0]) % TABLE_DELAY_RANGE {
                 return None;
             }
         }
@@ -111,12 +116,25 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_an_app_that_signs_often_gets_a_table_and_it_keeps_it() {
-        let (keys, app_id) = (AppKeys::default(), AppId([1; 32]));
+        let (keys, app_id) = (AppKeys::default(), AppId([0; 32]));
         let mut results = Vec::new();
         for interval_s in [5, 5, 5, 5, 5, 50, 1, 1, 1, 50] {
             tokio::time::sleep(Duration::from_secs(interval_s)).await;
             results.push(keys.get_app_table(app_id).is_some());
         }
         assert_eq!(results, [[false; 8].as_slice(), &[true; 2]].concat());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn apps_that_start_together_get_their_tables_in_different_seconds() {
+        let mut apps =
+            Vec::from_iter((0..=u8::MAX).map(|byte| (AppKeys::default(), AppId([byte; 32]))));
+        let mut build_counts = Vec::new();
+        for _ in 0..20 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let built = apps.extract_if(.., |(keys, app_id)| keys.get_app_table(*app_id).is_some());
+            build_counts.push(built.count());
+        }
+        assert_eq!(build_counts, [[0; 3].as_slice(), &[16; 16], &[0]].concat());
     }
 }
