@@ -101,6 +101,11 @@ impl Context {
         (self.clock_offset.lock()).correct_time(self.client.environment.now())
     }
 
+    /// Two correct clocks differ by at most this.
+    pub fn get_max_clock_difference(&self) -> Duration {
+        2 * self.client.network.parameters().clock_allowance
+    }
+
     /// The deadline of a call that starts now. `sleep` caps a timeout that would overflow.
     pub fn compute_deadline(&self) -> Instant {
         sleep(self.client.timeout).deadline()

@@ -250,10 +250,10 @@ impl Driver {
 
     fn begin_takeover(&mut self) {
         self.reset_chain();
-        let (context, round) = (
-            self.context.clone(),
-            self.rounds.sign_next_round(&self.context),
-        );
+        let context = self.context.clone();
+        let is_for_synchronize =
+            (self.calls.0.iter()).any(|call| matches!(call.kind, CallKind::Synchronize));
+        let round = self.rounds.sign_next_round(&context, is_for_synchronize);
         self.chain.begin_takeover(round);
         self.preconditions.record_takeover_start();
         self.round_index = self.calls.get_end_index();

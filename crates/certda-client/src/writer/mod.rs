@@ -165,7 +165,11 @@ impl Writer {
     ///
     /// The result reports the outcome of all earlier posts: no later call without a sequence is a
     /// retry of one.
+    ///
+    /// It waits 1 s before the client's timeout starts. That ends the posts which reached other
+    /// writers just before the call, although their clocks differ. Synchronize many apps concurrently.
     pub async fn synchronize(&self) -> Result<u64, WriteError> {
+        tokio::time::sleep(precondition::MAX_PROMPT_POST_AGE).await;
         self.queue
             .synchronize_chain(self.context.compute_deadline())
             .await

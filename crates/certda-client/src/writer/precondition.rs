@@ -4,12 +4,14 @@
 use super::chain::Chain;
 use super::context::Context;
 use super::error::WriteError;
+use super::rounds::get_signing_time;
 use certda_core::{StateRoot, Timestamp, WriterRound};
 use std::time::Duration;
 use tokio::time::Instant;
 
 /// For a post that is older when its writer takes a round, the other writer's clock is not trusted.
-const MAX_PROMPT_POST_AGE: Duration = Duration::from_secs(1);
+/// `synchronize` first waits this long, so that every earlier post is older.
+pub(super) const MAX_PROMPT_POST_AGE: Duration = Duration::from_secs(1);
 
 /// A time on the monotonic clock, and on the clock that numbers the writer's rounds.
 #[derive(Clone, Copy)]
@@ -46,11 +48,11 @@ struct ForeignMark {
 }
 
 impl ForeignMark {
-    /// Whether the mark's round may have begun after `arrived_at`. Its number is its writer's time.
+    /// Whether the mark's round may have begun after `arrived_at`.
     fn preempts_post(&self, arrived_at: ClockReading) -> bool {
-        let marked_at = Timestamp(self.round.number);
+        let marked_at = get_signing_time(&self.round);
         // A prompt post ignores a time in the future, or every failover from a fast clock would fail.
-        match self.takeover_started_at > arrived_at.instant + MAX_PROMPT_POST_AGE {
+        match self.takeover_started_at >= arrived_at.instant + MAX_PROMPT_POST_AGE {
             _ if arrived_at.instant > self.found_at.instant => false,
             _ if self.previous_found_at > Some(arrived_at.instant) => true,
             true => (self.max_clock_difference)
@@ -76,7 +78,6 @@ impl PreconditionChecker {
     /// `round` is that of the highest mark in the promises, if it is another writer's.
     pub fn record_takeover_end(&mut self, context: &Context, round: Option<WriterRound>) {
         let is_new_writer = !std::mem::replace(&mut self.has_taken_over, true);
-        let clock_allowance = context.client.network.parameters().clock_allowance;
         let previous = self.foreign_mark.as_ref();
         if let Some(round) = round.filter(|round| previous.is_none_or(|own| own.round < *round)) {
             let found_at = ClockReading::read_clocks(context);
@@ -84,7 +85,7 @@ impl PreconditionChecker {
                 round,
                 takeover_started_at: self.takeover_started_at.unwrap_or(found_at.instant),
                 found_at,
-                max_clock_difference: is_new_writer.then_some(2 * clock_allowance),
+                max_clock_difference: is_new_writer.then(|| context.get_max_clock_difference()),
                 previous_found_at: previous.map(|own| own.found_at.instant),
             });
         }

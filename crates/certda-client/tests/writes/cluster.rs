@@ -33,6 +33,9 @@ pub const ROOT: StateRoot = StateRoot([9; 32]);
 
 pub type WriteResult = Result<Verified<Certificate>, WriteError>;
 
+/// How long `synchronize` waits before it takes its turn.
+pub const SYNCHRONIZE_DELAY: Duration = Duration::from_secs(1);
+
 pub struct Cluster {
     pub network: Arc<Network>,
     pub key: Ed25519SecretKey,

@@ -270,7 +270,7 @@ async fn a_promise_with_an_unconfirmed_head_does_not_count() {
     epochs.cluster.set_fault(5..7, Fault::Silent);
     let writer = epochs.open_writer();
     let mut synchronize = Box::pin(writer.synchronize());
-    timeout(Duration::from_secs(2), &mut synchronize)
+    timeout(SYNCHRONIZE_DELAY + Duration::from_secs(2), &mut synchronize)
         .await
         .unwrap_err();
     epochs.store_head(1..3, &hidden);

@@ -89,7 +89,10 @@ async fn a_synchronize_beside_a_post_preempts_another_writers_upload() {
     let other_writer = start_writer_with_one_state(&cluster).await;
     sleep(Duration::from_secs(120)).await;
     let post = cluster.open_writer().begin_post(2);
-    let other_post = other_writer.post_block(create_block(1), ROOT, Some(1));
+    let other_post = async {
+        sleep(SYNCHRONIZE_DELAY).await;
+        (other_writer.post_block(create_block(1), ROOT, Some(1))).await
+    };
     let (_, next_sequence) = join(other_post, other_writer.synchronize()).await;
     assert_eq!(next_sequence.unwrap(), 2);
     sleep(Duration::from_millis(1100)).await;
@@ -161,21 +164,77 @@ async fn a_precondition_is_checked_against_the_window_and_delays_no_post() {
     assert_eq!(post_after_failover(&cluster).await, 4);
 }
 
-/// Its writer takes the next round at once, and the other writer's clock dates the mark before it.
+/// The post's writer takes the next round at once. It has held a round before, or is new.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a post took a sequence that was reported as free")]
-async fn known_issue_a_prompt_post_outlives_a_synchronize_on_a_lagging_clock() {
+async fn a_prompt_post_is_preempted_by_a_synchronize_on_another_clock() {
+    for (is_new_writer, skew_ms) in [
+        (false, -1000),
+        (false, -9000),
+        (false, -3_600_000),
+        (false, 3_600_000),
+        (true, -9000),
+        (true, 9000),
+    ] {
+        let cluster = Cluster::new();
+        let mut writer = start_writer_with_one_state(&cluster).await;
+        if is_new_writer {
+            writer = cluster.open_writer();
+        }
+        sleep(Duration::from_secs(60)).await;
+        let post = writer.begin_post(1);
+        let other_writer = open_skewed_writer(&cluster, skew_ms);
+        assert_eq!(other_writer.synchronize().await.unwrap(), 1);
+        let result = post.post_block(create_block(1), ROOT).await;
+        assert_matches!(result, Err(WriteError::Preempted), "skew_ms {skew_ms}");
+        assert_eq!(post_after_failover(&cluster).await, 1);
+    }
+}
+
+/// The post's writer has signed its round before the `synchronize`, and delivers it afterwards.
+#[tokio::test(start_paused = true)]
+async fn a_takeover_that_was_cut_off_during_a_synchronize_on_a_lagging_clock_adds_no_state() {
     let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster).await;
-    sleep(Duration::from_secs(10)).await;
-    let post = writer.begin_post(1);
-    let other_writer = open_skewed_writer(&cluster, -1000);
-    assert_eq!(other_writer.synchronize().await.unwrap(), 1);
-    let result = post.post_block(create_block(1), ROOT).await;
-    assert!(
-        result.is_err(),
-        "known issue: a post took a sequence that was reported as free"
-    );
+    start_writer_with_one_state(&cluster).await;
+    sleep(Duration::from_secs(60)).await;
+    let writer = cluster.open_writer();
+    let connections = cluster.disconnect_writers();
+    let synchronize = async {
+        sleep(Duration::from_millis(10)).await;
+        let result = open_skewed_writer(&cluster, -9000).synchronize().await;
+        connections
+            .iter()
+            .for_each(|connection| connection.reopen());
+        result.unwrap()
+    };
+    let post = writer.post_block(create_block(1), ROOT, Some(1));
+    let (result, next_sequence) = join(post, synchronize).await;
+    assert_matches!((result, next_sequence), (Err(WriteError::Preempted), 1));
+}
+
+/// Also at the time that the number of the `synchronize` round names.
+#[tokio::test(start_paused = true)]
+async fn a_post_after_another_writers_synchronize_succeeds_without_a_delay() {
+    for pause_ms in [0, 100, 5000].into_iter().chain((9900..10_100).step_by(10)) {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster).await;
+        assert_eq!(cluster.open_writer().synchronize().await.unwrap(), 1);
+        sleep(Duration::from_millis(pause_ms)).await;
+        let started_at = tokio::time::Instant::now();
+        let result = writer.post_block(create_block(1), ROOT, Some(1)).await;
+        assert_eq!(get_header(result).sequence, 1, "pause_ms {pause_ms}");
+        assert!(started_at.elapsed() <= (BLOCK_ROUND_TRIPS + 2) * ROUND_TRIP);
+    }
+}
+
+/// A backoff of the displaced writer would make its post too old to be spared.
+#[tokio::test(start_paused = true)]
+async fn a_post_after_two_consecutive_takeovers_succeeds_on_a_slow_network() {
+    let cluster = Cluster::new();
+    cluster.set_round_trip(Duration::from_millis(150));
+    let writer = cluster.start_writer().await;
+    assert_eq!(cluster.open_writer().synchronize().await.unwrap(), 0);
+    let result = writer.post_block(create_block(0), ROOT, Some(0)).await;
+    assert_eq!(get_header(result).sequence, 0);
 }
 
 /// The contract of docs/gateway.md. The delayed requests for sequences 1 and 2 arrive at each step of it.

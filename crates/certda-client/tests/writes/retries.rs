@@ -95,8 +95,12 @@ async fn a_state_that_synchronize_has_reported_is_retried_only_by_an_earlier_cal
         let cluster = Cluster::new();
         let writer = start_writer_with_one_state(&cluster).await;
         drop_post_in_flight(&writer, 1).await;
+        let queue_retry = async {
+            sleep(SYNCHRONIZE_DELAY).await;
+            post_block(&writer, 1).await
+        };
         let (next_sequence, result) = match is_retry_queued {
-            true => join(writer.synchronize(), post_block(&writer, 1)).await,
+            true => join(writer.synchronize(), queue_retry).await,
             false => (writer.synchronize().await, post_block(&writer, 1).await),
         };
         assert_eq!(next_sequence.unwrap(), 2);

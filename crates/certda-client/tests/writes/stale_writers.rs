@@ -104,7 +104,8 @@ async fn one_slow_quorum_before_a_preemption_delays_no_post_beyond_its_timeout()
     let writer = cluster.open_writer();
     cluster.set_round_trip(Duration::from_secs(2));
     let take_over = async {
-        sleep(Duration::from_secs(1)).await;
+        // The first round has just been sent, and the second follows 1 s later.
+        sleep(SYNCHRONIZE_DELAY + Duration::from_millis(1)).await;
         cluster.set_round_trip(ROUND_TRIP);
         cluster.open_writer().synchronize().await.unwrap();
     };

@@ -25,6 +25,8 @@ use tokio_util::task::TaskTracker;
 
 /// Each connecting app runs a handshake with every validator, in every worker at once.
 const CONNECTING_APP_COUNT: usize = 2;
+/// `synchronize` spends most of its second in a wait.
+const SYNCHRONIZING_APP_COUNT: usize = 256;
 /// The memory of a request apart from its payload. A backlog counts in these units.
 const REQUEST_OVERHEAD_BYTES: u64 = 16 << 10;
 
@@ -183,19 +185,25 @@ async fn connect_shard(shard: &Shard) -> Result<(Vec<App>, Client)> {
             Some(trace) => trace.wrap_client(client),
             None => client,
         };
+        let reader = Reader::new(client.clone());
         let writer = open_writer(client, &directory, workload.fast_quorum).await?;
-        let result = writer.synchronize().await;
+        let result = reader.get_app(writer.app_id()).await;
         result.with_context(|| format!("cannot connect app {app_index}"))?;
-        anyhow::Ok(App {
-            writer,
-            schedule,
-            trace,
+        anyhow::Ok(async move {
+            let result = writer.synchronize().await;
+            result.with_context(|| format!("cannot synchronize app {app_index}"))?;
+            anyhow::Ok(App {
+                writer,
+                schedule,
+                trace,
+            })
         })
     };
     let schedules = workload.list_schedules().skip(shard.shard_index);
     let apps = stream::iter(schedules.step_by(shard.shard_count))
         .map(connect_app)
         .buffer_unordered(CONNECTING_APP_COUNT)
+        .try_buffer_unordered(SYNCHRONIZING_APP_COUNT)
         .try_collect()
         .await?;
     let reader_client = create_client();

@@ -116,7 +116,8 @@ async fn an_acknowledged_state_is_completed_after_a_successor_took_a_round_and_d
             Request::Propose(_) | Request::StoreBlob(_) | Request::ConfirmIntent(_)
         )
     });
-    tokio::time::timeout(Duration::from_secs(1), writer.synchronize())
+    // `synchronize` takes its round after 1 s.
+    tokio::time::timeout(Duration::from_secs(2), writer.synchronize())
         .await
         .unwrap_err();
     process.kill();
