@@ -8,7 +8,11 @@ use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+const BIND_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) fn get_listen_address(
     config: &ValidatorConfig,
@@ -52,7 +56,7 @@ pub(crate) fn bind_server(
 pub(crate) async fn serve_own_address(
     config: &ValidatorConfig,
     validator: &Arc<Validator>,
-    (server, mut address): (Server, SocketAddr),
+    (server, address): (Server, SocketAddr),
     service: Arc<dyn Service>,
     shutdown: impl Future<Output = ()>,
 ) {
@@ -67,40 +71,46 @@ pub(crate) async fn serve_own_address(
             stop_sender,
         )
     };
-    let (serving, mut stop_sender) = start_server(server);
+    let (serving, stop_sender) = start_server(server);
+    // `None` while the seat's address cannot be bound.
+    let mut listener = Some((address, stop_sender));
     let mut servers = FuturesUnordered::from_iter([serving]);
     let (mut shutdown, mut epoch) = (std::pin::pin!(shutdown), validator.network.epoch());
     loop {
         tokio::select! {
             biased;
             () = &mut shutdown => break,
-            _ = servers.next() => if servers.is_empty() { break },
-            () = validator.wait_for_later_epoch(epoch), if !validator.is_retired() => {
-                epoch = validator.network.epoch();
-                match bind_moved_server(config, validator, address) {
-                    Ok(Some((server, moved_address))) => {
-                        let serving;
-                        ((serving, stop_sender), address) = (start_server(server), moved_address);
-                        servers.push(serving);
-                        tracing::info!(%address, "listening");
-                    }
-                    Ok(None) => {}
-                    Err(error) => tracing::error!(%error, "cannot follow the seat's new address"),
-                }
+            Some(()) = servers.next() => if servers.is_empty() && listener.is_some() { break },
+            () = validator.wait_for_later_epoch(epoch), if !validator.is_retired() => {}
+            () = sleep(BIND_RETRY_INTERVAL), if listener.is_none() => {}
+        }
+        epoch = validator.network.epoch();
+        match bind_moved_server(config, validator, listener.as_ref().map(|own| own.0)) {
+            Ok(Some((server, address))) => {
+                let (serving, stop_sender) = start_server(server);
+                listener = Some((address, stop_sender));
+                servers.push(serving);
+                tracing::info!(%address, "listening");
             }
+            Ok(None) => {}
+            // The validator that holds the new port may be waiting for the previous one.
+            Err(error) if listener.take().is_some() => {
+                tracing::error!(%error, "cannot follow the seat's new address; retrying");
+            }
+            Err(_) => {}
         }
     }
-    drop(stop_sender);
+    drop(listener);
     servers.count().await;
 }
 
 fn bind_moved_server(
     config: &ValidatorConfig,
     validator: &Validator,
-    current_address: SocketAddr,
+    current_address: Option<SocketAddr>,
 ) -> Result<Option<(Server, SocketAddr)>, StartError> {
     let address = get_listen_address(config, &validator.network, validator.index)?;
-    if address == current_address || validator.is_retired() {
+    if Some(address) == current_address || validator.is_retired() {
         return Ok(None);
     }
     let server = bind_server(config, &validator.network, address, &validator.get_keys())?;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// A new validator's recovery takes the vote window and twice the clock allowance.
-const SHORT_WINDOW: &str = "--vote-window 4s --clock-allowance 1s";
+pub const SHORT_WINDOW: &str = "--vote-window 4s --clock-allowance 1s";
 
 fn create_block(sequence: u64) -> Bytes {
     sequence.to_le_bytes().repeat(300).into()
@@ -21,7 +21,7 @@ fn format_config(seat: usize) -> String {
 }
 
 /// Returns the arguments of `network approve`, without `--config`.
-fn create_draft(workspace: &Workspace, name: &str, changes: &str) -> String {
+pub fn create_draft(workspace: &Workspace, name: &str, changes: &str) -> String {
     let draft = workspace.run_json(&format!("network amend {changes} --output {name}"));
     format!(
         "network approve {name} --hash {}",
@@ -29,7 +29,7 @@ fn create_draft(workspace: &Workspace, name: &str, changes: &str) -> String {
     )
 }
 
-fn approve_draft(workspace: &Workspace, approve: &str, seat: usize) -> Value {
+pub fn approve_draft(workspace: &Workspace, approve: &str, seat: usize) -> Value {
     workspace.run_json(&format!("{approve} {}", format_config(seat)))
 }
 
@@ -266,4 +266,39 @@ fn outdated_files_of_an_operator_are_reported_and_leave_the_data_directory_intac
     workspace.run_json("localnet up --dir net");
     let log = String::from_utf8(workspace.read_file("net/validators/0/validator.log")).unwrap();
     assert!(!log.contains("locks may be lost"), "{log}");
+}
+
+#[test]
+fn two_running_validators_swap_their_ports() {
+    let workspace = Workspace::with_localnet(SHORT_WINDOW);
+    // Without `listen`, a validator follows the port of its seat.
+    workspace.run_json("localnet down --dir net");
+    let start_validator = |seat: usize| {
+        let name = format!("net/validators/{seat}/validator.toml");
+        let config = String::from_utf8(workspace.read_file(&name)).unwrap();
+        let lines = config.lines().filter(|line| !line.starts_with("listen"));
+        workspace.write_file(&format!("{name}.moved"), Vec::from_iter(lines).join("\n"));
+        workspace.spawn_process(&format!("validator --config {name}.moved"))
+    };
+    let _validators = [0, 1].map(start_validator);
+    workspace.run_json("localnet start --dir net 2-3");
+    let wait_for_epoch = |epoch: u64| {
+        wait_until(|| {
+            let output = workspace.run_command("status --json");
+            let status: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+            (0..4).all(|seat| {
+                let validator = &status[seat];
+                validator["epoch"] == epoch && validator["state"] == "ready"
+            })
+        });
+    };
+    wait_for_epoch(0);
+    let network = read_network_file(&workspace.resolve_path("net/network.toml")).unwrap();
+    let [first, second] = [0, 1].map(|seat| &network.validators()[seat].address);
+    let changes = format!("--move 0={second} --move 1={first}");
+    let approve = create_draft(&workspace, "draft", &changes);
+    for seat in 0..3 {
+        approve_draft(&workspace, &approve, seat);
+    }
+    wait_for_epoch(1);
 }

@@ -66,6 +66,12 @@ impl Workspace {
         command
     }
 
+    /// For a command that runs until the result is dropped.
+    pub fn spawn_process(&self, arguments: &str) -> RunningProcess {
+        let mut command = self.build_command(arguments);
+        RunningProcess(command.stderr(Stdio::null()).spawn().unwrap())
+    }
+
     pub fn run_command(&self, arguments: &str) -> Output {
         self.run_with_input(arguments, &[])
     }
@@ -114,6 +120,15 @@ impl Workspace {
 
     pub fn wait_until_ready(&self) {
         wait_until(|| self.list_states().iter().all(|state| state == "ready"));
+    }
+}
+
+pub struct RunningProcess(std::process::Child);
+
+impl Drop for RunningProcess {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
     }
 }
 
