@@ -12,7 +12,8 @@ use certda_core::{ValidatorState, ValidatorStatus};
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::TcpListener;
@@ -25,9 +26,32 @@ const MAX_CONNECTION_COUNT: usize = 32;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_HEADER_BYTES: usize = 16 << 10;
 
+/// Never returns.
+pub(crate) async fn serve_monitoring(listener: TcpListener, validator: Arc<Validator>) {
+    serve_router(listener, create_router(validator)).await;
+}
+
+/// For a process that waits for its seat. Never returns. The seat's previous validator may still hold `address`.
+pub(crate) async fn serve_waiting_status(address: Option<SocketAddr>) {
+    let report = |status_code| {
+        let body = Json(BTreeMap::from([("state", "waiting_for_seat")]));
+        get(async move || (status_code, body.clone()))
+    };
+    let router = Router::new()
+        .route("/metrics", report(StatusCode::SERVICE_UNAVAILABLE))
+        .route("/health", report(StatusCode::OK))
+        .route("/ready", report(StatusCode::SERVICE_UNAVAILABLE));
+    if let Some(address) = address {
+        match TcpListener::bind(address).await {
+            Ok(listener) => serve_router(listener, router).await,
+            Err(error) => tracing::warn!(%error, %address, "cannot bind metrics_listen yet"),
+        }
+    }
+    std::future::pending().await
+}
+
 /// Never returns. At the limit the oldest connection is closed, so that idle ones lock out no scrape.
-pub(crate) async fn serve_monitoring(mut listener: TcpListener, validator: Arc<Validator>) {
-    let router = create_router(validator);
+async fn serve_router(mut listener: TcpListener, router: Router) {
     let mut tasks = VecDeque::<JoinHandle<_>>::new();
     loop {
         let (socket, _) = Listener::accept(&mut listener).await;

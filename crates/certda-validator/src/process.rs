@@ -4,7 +4,7 @@ use crate::config::ValidatorConfig;
 use crate::epochs::{NextKeySource, Seat, find_seat, load_stored_amendments, wait_for_seat};
 use crate::key_files::KeyFiles;
 use crate::listener::{bind_server, get_listen_address, serve_own_address};
-use crate::monitoring::serve_monitoring;
+use crate::monitoring::{serve_monitoring, serve_waiting_status};
 use crate::validator::{StartError, Validator, ValidatorSetup};
 use certda_client::read_network_file;
 use certda_core::{Committee, Epoch, Network, SharedNetwork, ValidatorIndex, ValidatorKeys};
@@ -104,7 +104,7 @@ pub fn run_wrapped_validator(
     let shutdown = shutdown.shared();
     let Some(seat) = runtime.block_on(async {
         tokio::select! {
-            seat = resolve_seat(&network, &*disk, &key_files) => seat.map(Some),
+            seat = resolve_seat(config, &network, &*disk, &key_files) => seat.map(Some),
             () = shutdown.clone() => Ok(None),
         }
     })?
@@ -218,6 +218,7 @@ fn read_identity(
 
 /// With an empty `disk`, waits for the amendment that gives the key a seat.
 async fn resolve_seat(
+    config: &ValidatorConfig,
     network: &SharedNetwork,
     disk: &dyn Disk,
     key_files: &KeyFiles,
@@ -235,7 +236,10 @@ async fn resolve_seat(
             SEAT_LOOKUP_TIMEOUT
         };
         let transport = create_following_pool(network.clone(), None);
-        let _ = timeout(limit, wait_for_seat(network, &*transport, &keys)).await;
+        tokio::select! {
+            _ = timeout(limit, wait_for_seat(network, &*transport, &keys)) => {}
+            () = serve_waiting_status(config.metrics_listen) => {}
+        }
     }
     let seat = find_seat(network, &held_keys).ok_or(StartError::UnknownKey)?;
     let is_outdated = |committee: &Committee| {

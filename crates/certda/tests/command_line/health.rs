@@ -1,5 +1,6 @@
 //! `certda status`, the probes and the log agree with a real write.
 
+use crate::amendments::{SHORT_WINDOW, approve_draft, create_draft};
 use crate::harness::*;
 use certda::localnet::find_free_ports;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
@@ -16,11 +17,15 @@ fn get_validator(workspace: &Workspace, index: usize) -> Value {
 }
 
 fn get_status_code(validator: &Value, path: &str) -> String {
-    let mut stream = TcpStream::connect(get_text(validator, "metrics_address")).unwrap();
-    write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+    request_status_code(&get_text(validator, "metrics_address"), path).unwrap()
+}
+
+fn request_status_code(address: &str, path: &str) -> Option<String> {
+    let mut stream = TcpStream::connect(address).ok()?;
+    write!(stream, "GET {path} HTTP/1.0\r\n\r\n").ok()?;
     let mut response = String::new();
-    stream.read_to_string(&mut response).unwrap();
-    response.split(' ').nth(1).unwrap().to_owned()
+    stream.read_to_string(&mut response).ok()?;
+    Some(response.split(' ').nth(1)?.to_owned())
 }
 
 fn wait_for_probes(workspace: &Workspace, index: usize, expected_code: &str) {
@@ -200,4 +205,30 @@ fn a_moved_validator_counts_against_the_quorum_until_its_peers_have_its_address(
     workspace.run_json("localnet start --dir net 2-3");
     wait_until(|| workspace.run_command("status").status.success());
     assert_status_and_write(&workspace, 0);
+}
+
+#[test]
+fn a_validator_that_waits_for_its_seat_is_healthy_and_not_ready() {
+    let workspace = Workspace::with_localnet(SHORT_WINDOW);
+    workspace.wait_until_ready();
+    let addresses = find_free_ports(2).unwrap();
+    let [address, metrics_address] = [0, 1].map(|index| addresses[index].to_string());
+    workspace.run_json(&format!(
+        "keygen validator --seat 3 --address {address} --output new.key --public-output 3.toml"
+    ));
+    let files = "data_directory = 'data'\nkey = 'new.key'\nnetwork = 'net/network.toml'";
+    let config = format!("{files}\nlisten = '{address}'\nmetrics_listen = '{metrics_address}'");
+    workspace.write_file("new.toml", config);
+    let _validator = workspace.spawn_process("validator --config new.toml");
+    let has_status_code = |path, expected_code| {
+        request_status_code(&metrics_address, path).as_deref() == Some(expected_code)
+    };
+    wait_until(|| has_status_code("/health", "200"));
+    assert!(has_status_code("/ready", "503") && has_status_code("/metrics", "503"));
+
+    let approve = create_draft(&workspace, "draft", "--validator 3.toml");
+    for seat in 0..3 {
+        approve_draft(&workspace, &approve, seat);
+    }
+    wait_until(|| has_status_code("/ready", "200"));
 }
