@@ -479,3 +479,31 @@ fn real_directories_are_told_apart_by_their_content_and_never_used_twice() {
     assert!(store.recheck_damage(u64::MAX).unwrap());
     assert!(list_unreadable(&store, &chain).is_empty());
 }
+
+/// A running validator counts a directory as failed after 30 s.
+#[test]
+#[should_panic(expected = "known issue: a stalled directory blocks the start")]
+fn known_issue_a_stalled_segment_directory_blocks_a_start() {
+    let (fixture, data_path) = Fixture::in_directory(create_network_with_retention(4, None));
+    let (sender, receiver) = std::sync::mpsc::channel::<()>();
+    let receiver = std::sync::Mutex::new(receiver);
+    let directory = SegmentDirectory {
+        name: "stalled".to_owned(),
+        is_retiring: false,
+        open_disk: Arc::new(move || {
+            let _ = receiver.lock().unwrap().recv();
+            Err(std::io::ErrorKind::TimedOut.into())
+        }),
+    };
+    let disk = open_data_directory(&data_path, vec![directory]).unwrap();
+    let network = fixture.network.clone();
+    let start = std::thread::spawn(move || Store::open(disk, network, VALIDATOR).map(drop));
+    std::thread::sleep(Duration::from_secs(35));
+    let has_started = start.is_finished();
+    drop(sender);
+    start.join().unwrap().unwrap();
+    assert!(
+        has_started,
+        "known issue: a stalled directory blocks the start"
+    );
+}

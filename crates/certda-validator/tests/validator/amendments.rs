@@ -1,7 +1,8 @@
 use crate::fixture::{Fixture, VALIDATOR, call};
 use certda_core::testing::{create_network, replace_validators};
 use certda_core::{Epoch, List, Parameters, Request, Response};
-use certda_store::{MemoryDisk, Store};
+use certda_store::{Disk, MemoryDisk, Store};
+use std::time::Duration;
 
 #[tokio::test(start_paused = true)]
 async fn anyone_gets_the_amendments_after_an_epoch() {
@@ -22,4 +23,45 @@ async fn anyone_gets_the_amendments_after_an_epoch() {
         .await;
         assert_eq!(response, Response::Amendments(List(expected.to_vec())));
     }
+}
+
+/// Returns the epoch of a validator that is given an amendment with `free_bytes` on its disk.
+async fn submit_amendment(free_bytes: u64) -> Epoch {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let used_bytes = fixture
+        .disk
+        .get_space()
+        .map(|own| own.total_bytes - own.free_bytes);
+    (fixture.disk).set_capacity(Some(used_bytes.unwrap() + free_bytes));
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(
+        fixture
+            .validator
+            .get_status()
+            .problem
+            .unwrap()
+            .contains("full")
+    );
+    let later = replace_validators(&fixture.network, &[]);
+    let amendment = later.list_amendments(Epoch::FIRST).next().unwrap();
+    let request = Request::SubmitAmendment(Box::new(amendment.clone()));
+    call(&fixture.open_anonymous_session(), request).await;
+    fixture.validator.get_network().epoch()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_applies_an_amendment_in_its_headroom() {
+    assert_eq!(submit_amendment(16 << 10).await, Epoch(1));
+}
+
+/// Other files have taken the headroom.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the validator stays in its epoch")]
+async fn known_issue_a_disk_without_a_free_block_applies_no_amendment() {
+    let epoch = submit_amendment(0).await;
+    assert_eq!(
+        epoch,
+        Epoch(1),
+        "known issue: the validator stays in its epoch"
+    );
 }

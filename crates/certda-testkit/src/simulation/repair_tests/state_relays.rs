@@ -142,3 +142,39 @@ async fn an_invalid_block_that_stays_pending_until_its_expiry_is_linked_to_a_lat
     assert!((state.subject.state_header().unwrap()).is_successor_of(Some(&headers[1])));
     finish_test(&world);
 }
+
+/// Rival locks keep the state pending until it has expired, and the stream's checkpoint then passes it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a resumed stream omits a state")]
+async fn known_issue_a_resumed_stream_omits_a_state_that_was_hidden_until_its_expiry() {
+    use certda_client::StateEvent;
+    use futures::{StreamExt, stream};
+    let liars = [5, 6].map(|index| (index, ValidatorBehavior::Silent));
+    let world = start_custom_network(7, &liars, RETENTION).await;
+    let (app, started_at) = (create_app(&world), world.read_true_time());
+    let rival = app.create_chain(None, 1, 1.0);
+    app.propose_chain(&rival, &to_indexes(&[0, 4])).await;
+    let chain = app.create_chain(None, 1, 1.0);
+    let mut certificates = app.propose_chain(&chain, &to_indexes(&[1, 2, 3])).await;
+    let hidden = certificates.remove(0).unwrap();
+    let hidden = hidden.verify(&world.network).unwrap();
+
+    // Returns the last checkpoint, and whether the stream had a state or an expiry.
+    let follow_states = async |since| {
+        let events = create_reader(&world).follow_all_states(since);
+        let events = (events.flat_map(stream::iter)).take_until(sleep(2 * RETENTION.unwrap()));
+        let record_event = async |(checkpoint, has_state), event| match event {
+            StateEvent::Checkpoint(time) => (time, has_state),
+            _ => (checkpoint, true),
+        };
+        events.fold((since, false), record_event).await
+    };
+    let (checkpoint, has_state) = follow_states(started_at).await;
+    assert!(!has_state);
+    create_reader(&world).relay_state(&hidden).await.unwrap();
+    assert!(follow_states(started_at).await.1);
+    assert!(
+        follow_states(checkpoint).await.1,
+        "known issue: a resumed stream omits a state"
+    );
+}
