@@ -31,6 +31,26 @@ An independent test found two more escapes. Every writer spared such an old post
 And a `synchronize` beside a post of the same writer took that post's intent as its view, and left no new mark. It now always takes a round.
 On real gateways with most requests under 1 s old, 56 of 839 states still took a free sequence with clocks 1 s apart, and none of 1,063 with equal clocks. None broke its `previous_state_root`.
 
+**The prompt post, fixed later.** A post that was under 1 s old at its writer's takeover still depended on the two clocks.
+
+| Rule | |
+|---|---|
+| Preempt every post that finds another writer's mark | Every failover costs a 503 |
+| Flag the rounds of `synchronize`, and preempt the posts that find a flagged mark near their arrival | A post within 10 s of another gateway's `synchronize` gets a 503, a command that posts once fails, and a third writer's round hides the flag |
+| Count a post's age until a quorum has joined its round | Every takeover during an outage or on a slow link gets a 503 |
+| **`synchronize` waits 1 s before its round** | Chosen. Every earlier post is then too old to be spared. No write waits or fails, and `synchronize` takes 1 s longer |
+
+One case remained: a writer signs its round promptly, is cut off, and delivers the round after a `synchronize` whose lagging clock gave it a lower number. So the round of a `synchronize` is numbered
+twice the clock allowance ahead. The delayed round is then refused, and the next one is late. For those 10 s a new writer needs one more round trip, and gets `Preempted` if that takes over 1 s.
+The first 8 bytes of the nonce, which were zero, now hold the number's lead over the clock. Otherwise a post 10 s after a `synchronize` would take that mark for a concurrent one.
+By reading, a delayed round can still win if it was numbered above a third writer's `synchronize` from the preceding 10 s, on a clock that is faster than the last one's.
+
+`certda bench` synchronized two apps at a time, and now overlaps these waits.
+
+**A test that failed once.** `synchronize_drops_the_writes_that_wait_on_another_gateway` failed on a busy machine, and its output was not kept. The first guess was a race with the old gateway's round for the gap, and 24 runs with shifted
+delays refuted it. A cause that reproduces on virtual time: the old gateway's last post is refused three round trips after its own round, which counts as contention. It backs off for 8 to 16 times the quorum's latency,
+and from about 60 to 120 ms that makes its own post over 1 s old, so it gets a 503. The wait in `synchronize` ends that.
+
 **In transit, no rule helps.** In one run the old process sends a request, which the network delays until the new process has synchronized. In another the new process sends the same bytes at that time.
 All gateways and validators see the same, and the second request must succeed. So only the request can carry the difference. `previous_state_root` does: a delayed block then follows only the state that it
 was built on. It was preferred to the header hash, which a pipelining app does not know yet. It needs a sequence, since a retry without one would be refused for following its own first attempt.
@@ -44,8 +64,8 @@ A mismatch is final only once that predecessor is certified.
 | Date a request by its connection, since a stopped process completes no handshake | A proxy opens and reuses connections on its own. A correct app would also get 503 on each pooled connection after its own `synchronize` |
 | Make the sender prove that it is alive, by a redirect or a 503 at the first request after a `synchronize` | The next delayed request passes, and a proxy may answer the challenge. It also fails the correct first post |
 | `synchronize` returns a token that requests must carry, or `previous_state_root` becomes mandatory | It refuses every program written for a release. An optional token leaves the same requests unprotected |
-| Refuse a state unless the gateway's round is still the highest, which needs no clock | That ends only the case of two clocks, and costs each failover a 503. An app gains no promise, because it cannot observe whether its request has reached a gateway or is in transit |
+| Refuse a state unless the gateway's round is still the highest, which needs no clock | It costs each failover a 503, and a delayed request passes on the gateway that has synchronized |
 
 So the contract is that `next_sequence` is the length of the chain at one moment, and reserves nothing. With `previous_state_root` the chain stays valid, and the app's first certified block ends all delayed requests.
 
-**Tests.** The two `known_issue_` tests in the README, `synchronize_drops_*` on real gateways, and `writes/preconditions.rs` with clocks that differ.
+**Tests.** `known_issue_a_request_in_transit_outlives_synchronize`, `synchronize_drops_*` on real gateways, and `writes/preconditions.rs` with clocks that differ.

@@ -11,3 +11,11 @@ Each keeps its scenario. The former names had the prefix `known_issue_`.
 | Both `a_chain_continues_after_the_blob_*` | [No rule continues the chain](../bugs/lost-header-outlasts-blob.md) | The error is retryable, and the same bytes continue the chain |
 
 `synchronize_drops_the_writes_that_wait_on_another_gateway` and `an_unseen_lock_of_an_earlier_release_*` keep their assertions, which now hold.
+
+## When `synchronize` began to wait 1 s
+
+`known_issue_a_prompt_post_outlives_a_synchronize_on_a_lagging_clock` became `a_prompt_post_is_preempted_by_a_synchronize_on_another_clock`, with five more cases.
+These tests time another step against the round of a `synchronize`. That step moved by the same second, and no assertion changed:
+
+- `one_slow_quorum_before_a_preemption_delays_no_post_beyond_its_timeout` and `an_acknowledged_state_is_completed_after_a_successor_took_a_round_and_died`, which no longer reached their situations, and failed;
+- `a_synchronize_beside_a_post_preempts_another_writers_upload`, `a_state_that_synchronize_has_reported_is_retried_only_by_an_earlier_call` and `a_promise_with_an_unconfirmed_head_does_not_count`, which still passed, but had become weaker.

@@ -231,7 +231,10 @@ async fn a_post_after_another_writers_synchronize_succeeds_without_a_delay() {
 async fn a_post_after_two_consecutive_takeovers_succeeds_on_a_slow_network() {
     let cluster = Cluster::new();
     cluster.set_round_trip(Duration::from_millis(150));
-    let writer = cluster.start_writer().await;
+    // A short timeout would limit the backoff.
+    let client = (cluster.create_client()).with_timeout(Duration::from_secs(600));
+    let writer = Writer::new(client, cluster.key.clone(), cluster.grant.clone()).unwrap();
+    writer.synchronize().await.unwrap();
     assert_eq!(cluster.open_writer().synchronize().await.unwrap(), 0);
     let result = writer.post_block(create_block(0), ROOT, Some(0)).await;
     assert_eq!(get_header(result).sequence, 0);
