@@ -143,6 +143,13 @@ impl Calls {
         self.answer_calls(|call| is_failed(call).then(|| Err(error.clone())));
     }
 
+    /// After a retryable `error`, also ends the calls that wait for this one.
+    pub fn fail_call(&mut self, index: u64, error: &WriteError) {
+        let sequence = self.find_call(index).and_then(|call| call.sequence);
+        self.fail_calls(error, |call| call.index == index);
+        self.refuse_later_calls(sequence.filter(|_| error.is_retryable()));
+    }
+
     /// Ends the calls that wait for `failed_sequence`, so that their retries arrive together. If each
     /// failed in its turn, the chain would advance only at the rate of their first arrivals.
     pub fn refuse_later_calls(&mut self, failed_sequence: Option<u64>) {

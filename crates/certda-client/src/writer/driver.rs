@@ -477,7 +477,7 @@ impl Driver {
             match (self.preconditions).check_post(&post.precondition, &self.chain) {
                 Ok(true) => {}
                 Ok(false) => return,
-                Err(error) => return self.calls.fail_calls(&error, |own| own.index == index),
+                Err(error) => return self.calls.fail_call(index, &error),
             }
             if call.sequence.is_none() {
                 self.history.lock().apply_reports(call.index);
@@ -547,10 +547,8 @@ impl Driver {
             }
             Err(error) => error,
         };
-        let failed_sequence = call.sequence.filter(|_| error.is_retryable());
-        self.calls
-            .fail_calls(&error, |call| Some(call.index) == index);
-        self.calls.refuse_later_calls(failed_sequence);
+        let index = call.index;
+        self.calls.fail_call(index, &error);
     }
 }
 

@@ -240,6 +240,29 @@ async fn a_post_after_two_consecutive_takeovers_succeeds_on_a_slow_network() {
     assert_eq!(get_header(result).sequence, 0);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_call_that_waits_behind_a_preempted_post_is_refused_with_it() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster).await;
+    let post = writer.begin_post(1);
+    assert_eq!(cluster.open_writer().synchronize().await.unwrap(), 1);
+    let started_at = tokio::time::Instant::now();
+    let post = post.post_block(create_block(1), ROOT);
+    let later_call = async {
+        // After the refusal of the stale round, and during the takeover.
+        sleep(ROUND_TRIP * 3 / 2).await;
+        writer.wait_for_turn(2).await
+    };
+    assert_matches!(
+        join(post, later_call).await,
+        (
+            Err(WriteError::Preempted),
+            Err(WriteError::Overloaded { .. })
+        )
+    );
+    assert!(started_at.elapsed() <= 3 * ROUND_TRIP);
+}
+
 /// The contract of docs/gateway.md. The delayed requests for sequences 1 and 2 arrive at each step of it.
 #[tokio::test(start_paused = true)]
 async fn delayed_posts_with_preconditions_never_follow_another_block() {
