@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
+use tokio::sync::OwnedSemaphorePermit;
 
 /// Bounds the search for an idle connection.
 const MAX_EVICTION_CANDIDATES: usize = 64;
@@ -193,11 +194,17 @@ pub(crate) struct Registration {
     control: Arc<Control>,
     /// `None` during the handshake.
     owner: Option<ConnectionOwner>,
+    /// Stands for the socket, which outlasts an eviction.
+    _socket_permit: OwnedSemaphorePermit,
 }
 
 impl Registration {
     /// Registers a handshake of `owner`.
-    pub fn new(shared_table: &Arc<Mutex<ConnectionTable>>, owner: ConnectionOwner) -> Self {
+    pub fn new(
+        shared_table: &Arc<Mutex<ConnectionTable>>,
+        owner: ConnectionOwner,
+        socket_permit: OwnedSemaphorePermit,
+    ) -> Self {
         let control = Arc::<Control>::default();
         let mut table = shared_table.lock();
         let id = table.next_id;
@@ -213,6 +220,7 @@ impl Registration {
             id,
             control,
             owner: None,
+            _socket_permit: socket_permit,
         }
     }
 
@@ -280,7 +288,8 @@ mod tests {
         index: u8,
     ) -> Registration {
         let source = ConnectionOwner::from_source([127, 0, 0, index].into());
-        let mut registration = Registration::new(table, source);
+        let permit = Arc::new(tokio::sync::Semaphore::new(1)).try_acquire_owned();
+        let mut registration = Registration::new(table, source, permit.unwrap());
         if table.lock().connection_count() > MAX_CONNECTIONS {
             table.lock().evict_excess(MAX_CONNECTIONS).unwrap();
         }

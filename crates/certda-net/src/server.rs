@@ -17,6 +17,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -26,6 +27,8 @@ pub const DEFAULT_MAX_CONNECTIONS: usize = 6144;
 pub const MAX_CONNECTION_BYTES: usize = 56 << 10;
 /// Left for files and outgoing connections, but at most half of the descriptor limit.
 const RESERVED_DESCRIPTORS: usize = 2048;
+/// An evicted connection keeps its descriptor until its task runs. While this many do, none is accepted.
+const MAX_EVICTED_COUNT: usize = 64;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -189,10 +192,12 @@ struct Dispatcher {
 
 impl Dispatcher {
     async fn accept_connections(&mut self, listener: TcpListener) {
-        loop {
+        let socket_count = (self.limits.max_connections).saturating_add(MAX_EVICTED_COUNT);
+        let sockets = Arc::new(Semaphore::new(socket_count.min(Semaphore::MAX_PERMITS)));
+        while let Ok(permit) = sockets.clone().acquire_owned().await {
             match accept_socket(&listener).await {
                 Ok((socket, source)) => {
-                    self.spawn_connection(socket, source.ip().to_canonical());
+                    self.spawn_connection(socket, source.ip().to_canonical(), permit);
                     self.enforce_limits();
                 }
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
@@ -230,8 +235,14 @@ impl Dispatcher {
         }
     }
 
-    fn spawn_connection(&mut self, socket: TcpStream, source: IpAddr) {
-        let mut registration = Registration::new(&self.table, ConnectionOwner::from_source(source));
+    fn spawn_connection(
+        &mut self,
+        socket: TcpStream,
+        source: IpAddr,
+        permit: OwnedSemaphorePermit,
+    ) {
+        let owner = ConnectionOwner::from_source(source);
+        let mut registration = Registration::new(&self.table, owner, permit);
         if let Some(acceptor) =
             (self.follower.as_mut()).and_then(IdentityFollower::create_next_acceptor)
         {
