@@ -1,6 +1,6 @@
 //! The HTTP connections without a request in progress. At the connection limit, the one that has been
-//! without a write for longest is closed for a new one. It first finishes its response, unless that
-//! belongs to a read and no other connection can be closed.
+//! without a write for longest is closed for a new one. It first finishes its response, unless its
+//! client is slow to take that and no other connection can be closed.
 
 use crate::routes::EVENT_STREAM_TYPE;
 use axum::http::{Method, StatusCode, header};
@@ -24,7 +24,8 @@ type IdleTable = Arc<Mutex<BTreeMap<IdleKey, CancellationToken>>>;
 #[derive(Default)]
 pub struct IdleConnections {
     table: IdleTable,
-    /// The closing connections that still send the response to a read.
+    /// The closing connections that still send a response. A client that pipelines requests can leave
+    /// any response unread, even a refusal.
     downloads: IdleTable,
     connection_count: u64,
 }
@@ -35,7 +36,9 @@ pub struct ConnectionActivity {
     /// Of its last entry in either table.
     key: Mutex<IdleKey>,
     has_request: AtomicBool,
-    has_read_response: AtomicBool,
+    /// Whether the latest request has a response, other than an event stream.
+    has_response: AtomicBool,
+    abort_token: CancellationToken,
     /// Once it is cancelled, the connection takes no further request.
     pub close_token: CancellationToken,
 }
@@ -48,7 +51,8 @@ impl IdleConnections {
         ConnectionActivity {
             table: self.table.clone(),
             downloads: self.downloads.clone(),
-            has_read_response: AtomicBool::new(false),
+            has_response: AtomicBool::new(false),
+            abort_token: CancellationToken::new(),
             key: Mutex::new(key),
             has_request: AtomicBool::new(false),
             close_token,
@@ -81,9 +85,8 @@ impl ConnectionActivity {
 
     pub fn record_request(&self) {
         self.has_request.store(true, Ordering::Relaxed);
-        self.has_read_response.store(false, Ordering::Relaxed);
-        let key = *self.key.lock();
-        self.table.lock().remove(&key);
+        self.has_response.store(false, Ordering::Relaxed);
+        self.remove_entry(&self.key.lock());
     }
 
     /// Only a successful write extends the connection's time, or anonymous clients could keep every
@@ -94,7 +97,11 @@ impl ConnectionActivity {
         if method == Method::GET && content_type.is_some_and(|value| value == EVENT_STREAM_TYPE) {
             return;
         }
-        (self.has_read_response).store(method.is_safe(), Ordering::Relaxed);
+        self.has_response.store(true, Ordering::Relaxed);
+        // It was closed just as this request arrived.
+        if self.close_token.is_cancelled() {
+            return self.register_download();
+        }
         let (mut key, status) = (self.key.lock(), response.status());
         if status == StatusCode::TOO_MANY_REQUESTS {
             key.0 = Instant::now();
@@ -104,22 +111,29 @@ impl ConnectionActivity {
         self.table.lock().insert(*key, self.close_token.clone());
     }
 
-    /// For a closing connection. Returns when it must abandon its response, and for a write never.
+    /// For a closing connection. Returns when it must abandon its response, and never before it has one.
     pub async fn wait_for_abort(&self) {
-        let abort_token = CancellationToken::new();
-        if self.has_read_response.load(Ordering::Relaxed) {
-            let mut key = self.key.lock();
-            self.table.lock().remove(&key);
-            key.0 = Instant::now() + MIN_IDLE_DURATION;
-            self.downloads.lock().insert(*key, abort_token.clone());
+        if self.has_response.load(Ordering::Relaxed) {
+            self.register_download();
         }
-        abort_token.cancelled().await;
+        self.abort_token.cancelled().await;
+    }
+
+    fn register_download(&self) {
+        let mut key = self.key.lock();
+        self.remove_entry(&key);
+        key.0 = Instant::now() + MIN_IDLE_DURATION;
+        self.downloads.lock().insert(*key, self.abort_token.clone());
+    }
+
+    fn remove_entry(&self, key: &IdleKey) {
+        self.table.lock().remove(key);
+        self.downloads.lock().remove(key);
     }
 }
 
 impl Drop for ConnectionActivity {
     fn drop(&mut self) {
-        self.table.lock().remove(self.key.get_mut());
-        self.downloads.lock().remove(self.key.get_mut());
+        self.remove_entry(&self.key.lock());
     }
 }

@@ -306,6 +306,41 @@ async fn unread_downloads_on_every_connection_delay_no_write() {
     result.expect("unread downloads hold every connection");
 }
 
+/// The requests need no token, and their responses are not those of reads.
+#[tokio::test]
+async fn unread_refusals_on_every_connection_delay_no_write() {
+    let network = TestNetwork::start();
+    let options = "--app-dir apps/app-0 --max-connections 1 --client-timeout 10m";
+    let gateway = network.start_gateway(options).await;
+    let requests = "POST /health HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(1000);
+    let mut socket = gateway.connect().await;
+    // The gateway stops reading once the responses have filled the socket buffers.
+    let stall_duration = std::time::Duration::from_secs(1);
+    while let Ok(result) =
+        tokio::time::timeout(stall_duration, socket.write_all(requests.as_bytes())).await
+    {
+        result.unwrap();
+    }
+    let write = expect_json(gateway.put_block(0, "block"));
+    let result = tokio::time::timeout(std::time::Duration::from_secs(20), write).await;
+    result.expect("unread refusals hold every connection");
+}
+
+/// A read that waits for the validators or for a budget is never closed for a new connection.
+#[tokio::test]
+#[should_panic(expected = "known issue: waiting reads hold every connection")]
+async fn known_issue_waiting_reads_on_every_connection_delay_a_new_one() {
+    let network = TestNetwork::start();
+    let options = "--app-dir apps/app-0 --max-connections 1 --timeout 10m";
+    let gateway = network.start_gateway(options).await;
+    network.run_localnet("kill 0 1");
+    let path = "/v1/apps/{app}/head";
+    let _read = gateway.begin_request("GET", path, "Accept: */*").await;
+    let health = expect_json(gateway.get("/health"));
+    let result = tokio::time::timeout(std::time::Duration::from_secs(5), health).await;
+    result.expect("known issue: waiting reads hold every connection");
+}
+
 #[tokio::test]
 async fn idle_connections_leave_descriptors_for_the_validators() {
     const DESCRIPTOR_LIMIT: u64 = 100;
