@@ -9,13 +9,13 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 /// Longer than the validators' longest pause between two tries.
-const RETRY_PERIOD: Duration = Duration::from_secs(25);
+pub const RETRY_PERIOD: Duration = Duration::from_secs(25);
 /// After this, a draft of the present time is above every withdrawal.
-const WITHDRAWAL_PERIOD: Duration = Duration::from_secs(15);
-const LIAR: u8 = 3;
+pub const WITHDRAWAL_PERIOD: Duration = Duration::from_secs(15);
+pub const LIAR: u8 = 3;
 
 /// Drafts with different values of `port` are rivals.
-async fn create_draft(cluster: &Cluster, port: u16) -> Draft {
+pub async fn create_draft(cluster: &Cluster, port: u16) -> Draft {
     sleep(Duration::from_millis(1)).await;
     let mut amendment = cluster.network.create_amendment().unwrap();
     amendment.addresses[0] = format!("moved:{port}");
@@ -23,7 +23,7 @@ async fn create_draft(cluster: &Cluster, port: u16) -> Draft {
     Draft { amendment, attempt }
 }
 
-async fn send_as(cluster: &Cluster, sender: u8, receiver: u8, request: Request) -> Response {
+pub async fn send_as(cluster: &Cluster, sender: u8, receiver: u8, request: Request) -> Response {
     call(
         &cluster.nodes[&receiver].connect_peer(sender).await,
         request,
@@ -31,7 +31,7 @@ async fn send_as(cluster: &Cluster, sender: u8, receiver: u8, request: Request) 
     .await
 }
 
-fn create_approval(draft: &Draft) -> Request {
+pub fn create_approval(draft: &Draft) -> Request {
     Request::Approve {
         draft: Box::new(draft.clone()),
         expects_rotation: false,
@@ -53,7 +53,7 @@ fn assert_refusal(response: Response, text: &str) {
     assert!(is_expected, "expected {text:?} in {response:?}");
 }
 
-async fn assert_refuses_draft(cluster: &Cluster, index: u8, draft: &Draft, text: &str) {
+pub async fn assert_refuses_draft(cluster: &Cluster, index: u8, draft: &Draft, text: &str) {
     assert_refusal(
         send_as(cluster, index, index, create_approval(draft)).await,
         text,
@@ -72,12 +72,12 @@ fn create_commit(cluster: &Cluster, draft: &Draft) -> Request {
     }
 }
 
-fn get_agreement(cluster: &Cluster, index: u8) -> AgreementStatus {
+pub fn get_agreement(cluster: &Cluster, index: u8) -> AgreementStatus {
     cluster.nodes[&index].validator.get_status().agreement
 }
 
 /// Every running validator has the amendment of `expected`, or none.
-async fn assert_amendment(cluster: &Cluster, expected: Option<&Draft>) {
+pub async fn assert_amendment(cluster: &Cluster, expected: Option<&Draft>) {
     for (index, node) in &cluster.nodes {
         let after_epoch = Epoch::FIRST;
         let session = node.open_anonymous_session();

@@ -11,6 +11,7 @@ mod commit_pacing;
 mod fixture;
 mod frames;
 mod governance;
+mod governance_liar;
 mod health;
 mod intent_completion;
 mod intent_recovery;
