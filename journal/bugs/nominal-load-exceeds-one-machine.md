@@ -27,7 +27,7 @@ A validator of an earlier release gets the first such fragments twice.
 | Not kept: blob and intent go to q validators only, and the others get their fragment with the header | 650, 613, 666 |
 
 **Still open** (`known_issue_a_block_takes_too_many_requests_for_one_machine`, which only counts requests). A block now takes about 106 ms, so there is no slack:
-no write failed in 15 s, and 5 to 12% did in 60 s ([current figures](../../docs/performance-one-machine.md)). With 25 validators, the runtime thread took 15% more for 10 s from the 40th second,
+no write failed in 15 s, and 5 to 12% did in 60 s ([current figures](../../docs/performance.md)). With 25 validators, the runtime thread took 15% more for 10 s from the 40th second,
 when the full pass and expiry begin. That is the likely start of the backlog.
 
 | Idea | Why not |
