@@ -31,6 +31,7 @@ mod rate_limiter;
 mod raw_stream;
 mod read_buffer;
 mod replies;
+mod resolver;
 mod responder;
 mod server;
 mod server_connection;

@@ -3,7 +3,7 @@
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, sockopt};
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -56,22 +56,6 @@ pub(crate) fn has_pending_connection(listener: &TcpListener) -> bool {
     poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
 }
 
-/// The IP addresses of `address` (`host:port`).
-pub(crate) async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
-    match address.parse() {
-        Ok(address) => Ok(vec![address]),
-        Err(_) => resolve_name(address.to_owned()).await,
-    }
-}
-
-/// A lookup cannot be cancelled, so it runs on a thread that no runtime's shutdown waits for.
-async fn resolve_name(name: impl ToSocketAddrs + Send + 'static) -> io::Result<Vec<SocketAddr>> {
-    let (sender, receiver) = tokio::sync::oneshot::channel();
-    let builder = std::thread::Builder::new().name("certda-resolver".to_owned());
-    builder.spawn(move || drop(sender.send(name.to_socket_addrs().map(Vec::from_iter))))?;
-    receiver.await.map_err(io::Error::other)?
-}
-
 pub(crate) async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = match address {
         SocketAddr::V4(_) => TcpSocket::new_v4()?,
@@ -112,42 +96,6 @@ fn set_tcp_option(socket: &impl AsRawFd, option: libc::c_int, value: libc::c_int
             option,
             (&raw const value).cast(),
             libc::c_int::BITS / 8,
-        );
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use futures::FutureExt;
-    use std::sync::mpsc::{Receiver, Sender, channel};
-
-    /// Reports the start of its lookup, and then whether it was released before a timeout.
-    struct StalledName(Sender<bool>, Receiver<()>);
-
-    impl ToSocketAddrs for StalledName {
-        type Iter = std::iter::Empty<SocketAddr>;
-
-        fn to_socket_addrs(&self) -> io::Result<Self::Iter> {
-            self.0.send(true).unwrap();
-            let result = self.1.recv_timeout(Duration::from_secs(60));
-            self.0.send(result.is_ok()).unwrap();
-            Ok(std::iter::empty())
-        }
-    }
-
-    #[test]
-    fn a_runtime_shuts_down_during_a_lookup() {
-        let ((report_sender, reports), (release, release_receiver)) = (channel(), channel());
-        let lookup = resolve_name(StalledName(report_sender, release_receiver));
-        let runtime = tokio::runtime::Runtime::new().unwrap();
-        assert!(runtime.block_on(async { lookup.now_or_never().is_none() }));
-        reports.recv().unwrap();
-        drop(runtime);
-        let _ = release.send(());
-        assert!(
-            reports.recv().unwrap(),
-            "the shutdown waited for the lookup"
         );
     }
 }

@@ -1,7 +1,8 @@
 //! The TLS 1.3 handshake: pinned raw public keys, ALPN and the channel binding.
 
 use crate::randomness::{KernelRandom, KernelSeededX25519};
-use crate::socket::{connect_address, resolve_address};
+use crate::resolver::resolve_address;
+use crate::socket::connect_address;
 use aws_lc_rs::signature::Ed25519KeyPair;
 use certda_core::{
     ChannelBinding, Ed25519PublicKey, Ed25519SecretKey, NetworkId, SmallOrderKeyError,
