@@ -26,6 +26,8 @@ EVENT_LIMIT_MS = 10_000
 ALL_APPS_STREAM = "all_apps"
 # A request over loopback has reached its gateway this long after its start.
 ARRIVAL_MARGIN_MS = 500
+# `synchronize` waits this long before it takes the app over.
+SYNCHRONIZATION_DELAY_MS = 1_000
 
 
 def get_publication_limit_ms(retention_ms: int) -> int:

@@ -1,13 +1,14 @@
 """An honest app that moves between two running gateways, with writes in flight too."""
 
 import itertools
+import math
 import random
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
-from .records import ARRIVAL_MARGIN_MS, Call, get_time_ms, sleep_until
+from .records import ARRIVAL_MARGIN_MS, SYNCHRONIZATION_DELAY_MS, Call, get_time_ms, sleep_until
 from .writer import DRAIN_TIMEOUT_MS, PERIOD_MS, RETRY_DELAY_SECONDS, Writer
 
 WINDOW_SIZE = 4
@@ -15,6 +16,10 @@ WINDOW_SIZE = 4
 MAX_RACE_DELAY_MS = 200
 # The offset of the state root in a state certificate file, in hex.
 STATE_ROOT_RANGE = slice(2 * 145, 2 * 177)
+
+
+def draw_race_delay_ms() -> float:
+    return math.pow(MAX_RACE_DELAY_MS, random.random()) - 1
 
 
 @dataclass
@@ -70,7 +75,7 @@ class SwitchoverApp:
 
     def _race_window(self, standby_call: Callable[[], object]) -> bool:
         posts = [self._pool.submit(self.active.send_block, *item) for item in self._create_window()]
-        time.sleep((MAX_RACE_DELAY_MS ** random.random() - 1) / 1000)
+        time.sleep(draw_race_delay_ms() / 1000)
         standby_call()
         for post in posts:
             post.result()
@@ -81,7 +86,11 @@ class SwitchoverApp:
         return self._race_window(lambda: self.standby.send_block(*rival))
 
     def _race_synchronize(self) -> bool:
-        return self._race_window(lambda: self._synchronize("contested_synchronize"))
+        """The window starts shortly before the end of the call's initial delay."""
+        with ThreadPoolExecutor(1) as pool:
+            call = pool.submit(self._synchronize, "contested_synchronize")
+            time.sleep((SYNCHRONIZATION_DELAY_MS - draw_race_delay_ms()) / 1000)
+            return self._race_window(call.result)
 
     def _fence_window(self) -> bool:
         """Blocks wait for a missing sequence during the standby's `synchronize`.

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from .faults import UNBOUNDED_MS
 from .history import BLOB_READS, SWITCHOVER_POSTS, UNIQUE_POSTS, History, Violation
 from .liveness import WRITE_LIMIT_MS
-from .records import ARRIVAL_MARGIN_MS, RETRYABLE_OUTCOMES, Call
+from .records import ARRIVAL_MARGIN_MS, RETRYABLE_OUTCOMES, SYNCHRONIZATION_DELAY_MS, Call
 
 SYNCHRONIZATIONS = ("synchronize", "contested_synchronize")
 # With at most f faulty validators. A gateway gives 429 instead of a gap after a preempted write.
@@ -61,7 +61,8 @@ def check_post_outcomes(history: History) -> Iterator[Violation]:
             is_excused = call.outcome in RETRYABLE_OUTCOMES - {"connection_error"}
             is_excused &= history.has_outage(call.start_ms, call.end_ms)
             if call.outcome == "preempted" and operation in (*SWITCHOVER_POSTS, "synchronize"):
-                is_excused |= call.end_ms - call.start_ms >= EARLIER_TAKEOVER_AGE_MS
+                delay_ms = SYNCHRONIZATION_DELAY_MS if operation == "synchronize" else 0
+                is_excused |= call.end_ms - call.start_ms - delay_ms >= EARLIER_TAKEOVER_AGE_MS
             if call.outcome not in outcomes and not is_excused:
                 yield Violation(f"expected one of {sorted(outcomes)}", call)
             elif call.scheduled_ms and call.outcome in outcomes:

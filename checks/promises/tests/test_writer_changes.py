@@ -65,6 +65,11 @@ VIOLATING_CASES: list[tuple[Check, list[Call], str]] = [
     (check_post_outcomes, [replace(SLOW_PREEMPTED, start_ms=FIRST.end_ms - 999), FIRST], "one of"),
     (check_post_outcomes, [replace(SLOW_PREEMPTED, outcome="outcome_unknown"), FIRST], "one of"),
     (check_post_outcomes, [SLOW_PREEMPTED], "last attempt"),
+    (
+        check_post_outcomes,
+        [replace(SLOW_PREEMPTED, operation="synchronize"), build_call("synchronize", FIRST.end_ms)],
+        "one of",
+    ),
     (check_post_outcomes, [replace(FIRST, end_ms=FIRST.start_ms + 10_001)], "after 10001 ms"),
     (check_post_outcomes, [replace(WAITING, end_ms=WAITING.end_ms + 1)], "after 30001 ms"),
     (check_post_outcomes, [replace(WAITING, outcome="preempted")], "after 30000 ms"),
