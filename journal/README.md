@@ -109,6 +109,7 @@ validator. The [glossary](../docs/glossary.md) has the present terms. T1, T2 and
 | [streams.md](streams.md) | Following apps without polling, and resuming without a gap |
 | [stream-tests.md](stream-tests.md) | An independent test of streams, the TypeScript client and amendments in the contracts |
 | [slow-clients.md](slow-clients.md) | Slow clients and shared buffers |
+| [flood-tests.md](flood-tests.md) | An independent test with floods and slow peers |
 
 ## Gateway and command line
 

@@ -149,3 +149,39 @@ It did not try a liar in the choice of an amendment, for which the testkit's pro
 
 It also reviewed the test changes since `39248ae`. One exception of the simulation was too wide: a stranded head ended the checks of progress and reads for all apps of its seed. It now exempts only that app.
 The other changes in `removed-tests/` (`following-epochs`, `epoch-changes`, `rebuild`, `typescript-client` and `contract-epochs`) lose no strictness. Of the last two, and of the repair's unit tests, it read only the record.
+
+## Review of the last changes before 0.3.0
+
+A model that wrote none of the code read these changes, each for its likeliest way to lose data or answer wrongly. It found none with at most f faulty validators. It also ran the [tests with floods](flood-tests.md).
+
+| Change | Likeliest break | Result |
+|---|---|---|
+| `ad29ba7`: a stored state of an ended key is a claim | A thief gets a rival header, or a later timestamp, certified | By reading, no. The claim needs an equal subject, so the header is final already, and it covers no timestamp after the certificate's |
+| `d943acc`: no deletion after a loss of locks until a quorum has answered | Peers in a later epoch supply the agreed time, or a quorum is stale together | A status is bound to its epoch. On four processes, two that had lost `epochs` and `format` kept their fragments for 30 s, six times the first retention. **Three such validators are a quorum in the old epoch, and deleted theirs.** That is beyond the fault model, and `network update` prevents it. By reading, a liar's 12,000 records also start the maintenance, of a validator that counts as faulty already |
+| `b6d66ae`: a queue for the reports of admitted apps | `certify-invalid --app-dir` preempts that app's writer | It did not: all 240 writes beside it succeeded, on four processes. Peers share that queue, so each liar still delays a report by one check |
+| `b70742d`, `e9a4b86`: the overlap of two phases of a comparison | `ready` before both have counted enough peers, or a late answer of the earlier phase | By reading, no. `ready` follows both, a finished phase drops its exchanges, and a restarted one resets its peers before the other is polled |
+| `938c733`: a timeout names the missing blob | A final error for a write that may be certified | By reading, no. Both errors are retryable, and 503 at the gateway |
+| `70e6b65`: probes before uploads | A slow minority, or a flood, makes an honest app back off | A probe waits only for a quorum. No SDK write was refused in the tests with floods |
+| `2fb1bb5`: maintenance by the log's growth | A lost signal | By reading, the timer of 1 s remains |
+| `1bdbd8e`: [the times of an old certificate](old-certificate-times.md) | A replay accepts an unlinked forgery, or waits for a median | By reading, each state of a range needs f + 1 copies of its subject. On four processes, after three killed writers and three changes of the retention, all 576 and then 636 blocks replayed within 1 s beside a stopped, a lagging and a paused, a wiped, and a refilled and a stopped validator. No process had leaked keys |
+
+### A liar in the vote on an amendment
+
+`governance_liar.rs` runs 48 seeded schedules on four validators, in virtual time. The liar signs only with its own key. It withholds prepare certificates, reveals them to some validators at any time, collects commits for rival drafts,
+and gives each peer another vote and clock. Meanwhile operators approve rivals and withdraw, and validators crash or lose their disks.
+No schedule certified two amendments, and each retry after a withdrawal succeeded. The test fails if a validator approves despite its lock, commits a closed attempt, or restores no lock after a loss.
+
+**One claim was wrong.** The runbook said that no validator can stop a draft from `--retry-locked`. That command takes the highest lock that any validator reports. A liar can report a prepare certificate that it
+withholds from its peers, and a correct validator with a lower lock then refuses the draft. A retry of that validator's amendment succeeds, which the runbook now says and a test shows. The command's choice was only read.
+
+### Changed tests
+
+| Record or commit | Verdict |
+|---|---|
+| [probes-and-large-frames.md](removed-tests/probes-and-large-frames.md) | All four are as strict. The probe is `Ping`, the frame has the same size, and the flood of reports gained a source. The stack test no longer sees a leak that differs between two signatures with one key, which deterministic signing does not produce |
+| [contract-epochs.md](removed-tests/contract-epochs.md), and the contracts' tests in `9af8416` | No assertion or gas limit is weaker. Gas is now measured in epoch 1, and the live network has a vote window of 6 s. Of `run-local` only the record was read |
+| Retention, `e74162d`: an approval of another retention succeeds | Correct, since that is the feature. It had no record |
+| Retention, `5ebe817`: `an_unreadable_block_*` became `a_lost_blob_*` | **Weaker, and without a record:** the replacement reads by certificate, and no longer by sequence. The first is restored beside it |
+| Retention, `5ebe817`: `a_longer_retention_keeps_*` lost a post before the change | Its assertions are the same, and no certificate advances the expiry clock before the change any more |
+| [following-epochs.md](removed-tests/following-epochs.md), the unused rules | The four tests covered only deleted functions |
+| [known-issues.md](removed-tests/known-issues.md), the wait in `synchronize` | As strict. Each step keeps its time relative to the round, and the former known issue now requires `Preempted` |

@@ -7,6 +7,7 @@ use super::epoch_changes::{
 use super::*;
 use crate::simulation::cluster::Loss;
 use crate::simulation::epochs::{SeatEvent, certify_retention};
+use crate::simulation::request_filter::filter_requests;
 use certda_core::{Certificate, Epoch, Subject};
 use certda_store::Disk;
 
@@ -386,6 +387,31 @@ async fn a_lost_blob_is_not_reported_as_expired_within_an_earlier_promise() {
                 result => panic!("epoch {epoch} after {duration:?}: {result:?}"),
             }
         }
+    }
+    finish_test(&world);
+}
+
+/// Either block may have a certificate of epoch 0, and the validators still keep both.
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_block_is_not_reported_as_expired_within_an_earlier_promise() {
+    let world = start_with_retention(LONG).await;
+    let (process, writer) = create_writer(&world);
+    let earlier = post_block(&writer, 0).await;
+    change_retention(&world, Some(SHORT)).await;
+    let later = post_block(&writer, 1).await;
+    sleep(2 * SHORT).await;
+    let client = filter_requests(world.create_client(&process, None), |_, request| {
+        !matches!(request, Request::GetFragments { .. })
+    });
+    let reader = Reader::new(client);
+    for (sequence, certificate) in (0..).zip([earlier, later]) {
+        let result = reader
+            .get_block(certificate.subject.app_id(), sequence)
+            .await;
+        assert!(
+            matches!(result, Err(ReadError::Unavailable { .. })),
+            "{result:?}"
+        );
     }
     finish_test(&world);
 }
