@@ -32,12 +32,11 @@ pub enum AgreementError {
         current_attempt: Timestamp,
     },
     #[error(
-        "attempt {attempt} is more than clock_allowance ahead of the validator's time {validator_time}"
+        "the draft can be approved in {} ms; a delay of up to twice clock_allowance is normal just after \
+         any validator's recovery or withdrawal, and a longer one means that the drafting host's clock was ahead of this validator's",
+        delay.as_millis()
     )]
-    FutureAttempt {
-        attempt: Timestamp,
-        validator_time: Timestamp,
-    },
+    FutureAttempt { delay: Duration },
     #[error("the validator is locked on amendment {} since attempt {}", lock.amendment_hash(), lock.attempt())]
     Locked { lock: Box<PreparedAmendment> },
     #[error("the validator has not locked this prepare certificate")]
@@ -119,10 +118,10 @@ impl AgreementState {
                 current_attempt,
             });
         }
-        if attempt > now + network.parameters().clock_allowance {
+        let latest_attempt = now + network.parameters().clock_allowance;
+        if attempt > latest_attempt {
             return Err(AgreementError::FutureAttempt {
-                attempt,
-                validator_time: now,
+                delay: attempt.duration_since(latest_attempt),
             });
         }
         check_clock(reports)?;

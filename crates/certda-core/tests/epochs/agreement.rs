@@ -304,6 +304,18 @@ fn a_recovery_closes_the_attempts_of_a_forgotten_epoch() {
 }
 
 #[test]
+fn the_refusal_of_the_first_attempt_after_a_recovery_names_its_delay_and_cause() {
+    let network = create_first_network();
+    let state = AgreementState::default()
+        .finish_recovery([], &collect_answers(&network, [READY; 7]), NOW)
+        .unwrap();
+    let draft = create_draft(&network, &[], state.current_attempt + MILLISECOND);
+    let message = (approve_draft(&state, &network, &draft).unwrap_err()).to_string();
+    assert!(message.contains("can be approved in 5002 ms"), "{message}");
+    assert!(message.contains("recovery"), "{message}");
+}
+
+#[test]
 fn a_new_epoch_clears_the_lock_and_refuses_the_inputs_of_the_last() {
     let [first, second, ..] = create_networks();
     let draft = create_draft(&first, &[], NOW - DAY);
