@@ -105,6 +105,7 @@ validator. The [glossary](../docs/glossary.md) has the present terms. T1, T2 and
 | [memory-bounds.md](memory-bounds.md) | Adding up a validator's memory |
 | [memory-pool.md](memory-pool.md) | One pool for the clients' buffers |
 | [limits.md](limits.md) | Every bucket and budget of a validator, and why they stay apart |
+| [late-fragments.md](late-fragments.md) | Repair of fragments that a congested network only delays |
 | [overload-causes.md](overload-causes.md) | Why overload fed itself |
 | [streams.md](streams.md) | Following apps without polling, and resuming without a gap |
 | [stream-tests.md](stream-tests.md) | An independent test of streams, the TypeScript client and amendments in the contracts |

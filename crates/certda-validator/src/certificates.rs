@@ -68,10 +68,10 @@ impl Validator {
             let _ = reply.map(|reply| reply.send(Ok(())));
             return Ok(());
         }
+        let write_age = account.take_write_age();
         if reply.is_none() {
             let age = self.environment.now().duration_since(certificate.timestamp);
-            let vote_age = account.get_oldest_vote_age();
-            (self.admission.write_lag).record_submission(account.app_id, age, vote_age);
+            (self.admission.write_lag).record_submission(account.app_id, age, write_age);
         }
         self.certificates.submitted.push_submission(Submission {
             item: account.create_batch_item(certificate, signature_hint),

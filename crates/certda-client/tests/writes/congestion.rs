@@ -167,14 +167,13 @@ async fn a_request_behind_a_known_queue_is_not_repeated() {
     assert_eq!(cluster.get_validator(0).list_attachments().count(), 2);
 }
 
-/// 150 apps with a client each offer `factor` times the capacity of their uplink for 70 s. One block of
-/// each makes a queue of 7.5 s. Returns the goodput of the last 40 s, in percent of that capacity.
-async fn measure_separate_clients(is_two_call: bool, factor: u32, call_timeout: Duration) -> u32 {
-    const APP_COUNT: u8 = 150;
-    const BLOCK_BYTES: usize = 48 << 10;
-    const BLOCKS_PER_SECOND: u32 = 20;
+const BLOCK_BYTES: usize = 48 << 10;
+const BLOCKS_PER_SECOND: u32 = 20;
+
+/// 150 apps with a client each, behind an uplink for `BLOCKS_PER_SECOND`. One block of each makes a queue of 7.5 s.
+async fn start_separate_clients(call_timeout: Duration) -> Vec<Writer> {
     let (uplink, mut writers) = (Arc::new(Mutex::new(Instant::now())), Vec::new());
-    for app_index in 0..APP_COUNT {
+    for app_index in 0..150 {
         let cluster = Cluster::with_app(Parameters::default(), Quota::default(), app_index);
         *cluster.uplink_busy_until.lock() = Some(uplink.clone());
         let client = cluster.create_client().with_timeout(call_timeout);
@@ -182,6 +181,13 @@ async fn measure_separate_clients(is_two_call: bool, factor: u32, call_timeout: 
         writer.synchronize().await.unwrap();
         writers.push(writer);
     }
+    writers
+}
+
+/// The apps offer `factor` times the capacity of their uplink for 70 s. Returns the goodput of the last
+/// 40 s, in percent of that capacity.
+async fn measure_separate_clients(is_two_call: bool, factor: u32, call_timeout: Duration) -> u32 {
+    let writers = start_separate_clients(call_timeout).await;
     let (started_at, rate) = (Instant::now(), factor * BLOCKS_PER_SECOND);
     let post_later = async |index: u32| {
         sleep(SECOND * index / rate).await;
@@ -204,6 +210,28 @@ async fn separate_clients_fill_a_path_that_one_upload_of_each_overloads() {
 async fn separate_clients_with_two_calls_fill_a_path_at_ten_times_its_capacity() {
     let percentage = measure_separate_clients(true, 10, 10 * SECOND).await;
     assert!(percentage >= 90, "{percentage}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a backoff outlasts the overload")]
+async fn known_issue_separate_clients_resume_within_two_timeouts_after_an_overload() {
+    let call_timeout = 5 * SECOND;
+    let writers = start_separate_clients(call_timeout).await;
+    let post_later = async |index: u32, rate: u32| {
+        sleep(SECOND * index / rate).await;
+        let block = [index, rate].map(u32::to_le_bytes).concat();
+        let writer = &writers[index as usize % writers.len()];
+        post_in_flow(writer, false, block.repeat(BLOCK_BYTES / 8).into(), None).await
+    };
+    let rate = 10 * BLOCKS_PER_SECOND;
+    join_all((0..60 * rate).map(|index| post_later(index, rate))).await;
+    sleep(2 * call_timeout).await;
+    let results = join_all((0..150).map(|index| post_later(index, BLOCKS_PER_SECOND / 2))).await;
+    let failed_count = results.iter().filter(|result| result.is_err()).count();
+    assert!(
+        failed_count == 0,
+        "known issue: a backoff outlasts the overload: {failed_count} writes failed"
+    );
 }
 
 #[tokio::test(start_paused = true)]

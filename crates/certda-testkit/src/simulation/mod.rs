@@ -10,6 +10,7 @@ mod admin;
 mod adversaries;
 mod app_writer;
 mod blocks;
+mod bottleneck;
 mod chain_attacks;
 mod cluster;
 mod disk_check;

@@ -93,6 +93,9 @@ async fn receive_frame(
     if let Some(duration) = world.compute_transfer_duration(source, process.host, byte_count) {
         sleep(duration).await;
     }
+    if let Some(bottleneck) = world.get_bottleneck().filter(|_| source != process.host) {
+        bottleneck.transmit_frame(byte_count).await;
+    }
     world.wait_for_link(source, process.host).await;
     world.record_event(&(source as u64, process.host as u64, &frame.payload));
     (!world.draw_connection_reset()).then_some(frame)

@@ -2,6 +2,7 @@
 
 use super::Violation;
 use super::acceptors::Acceptors;
+use super::bottleneck::Bottleneck;
 use super::cluster::Cluster;
 use super::epochs::Epochs;
 use super::ledger::Ledger;
@@ -63,6 +64,8 @@ struct Conditions {
     added_latencies: BTreeMap<(Host, Host), Duration>,
     /// Limits each connection between two validators, in each direction.
     peer_bytes_per_second: Option<u64>,
+    /// Carries the messages of all hosts.
+    bottleneck: Option<Arc<Bottleneck>>,
     /// When each blocked link, from a host to a host, opens again.
     blocked_links: BTreeMap<(Host, Host), Instant>,
 }
@@ -235,6 +238,15 @@ impl World {
     #[cfg(test)]
     pub fn limit_peer_bandwidth(&self, bytes_per_second: u64) {
         self.conditions.lock().peer_bytes_per_second = Some(bytes_per_second);
+    }
+
+    #[cfg(test)]
+    pub fn set_bottleneck(&self, bottleneck: Bottleneck) {
+        self.conditions.lock().bottleneck = Some(Arc::new(bottleneck));
+    }
+
+    pub fn get_bottleneck(&self) -> Option<Arc<Bottleneck>> {
+        self.conditions.lock().bottleneck.clone()
     }
 
     /// `None` if the link's bandwidth is unlimited.

@@ -95,6 +95,8 @@ struct AccountState {
     has_sent_invalid_certificate: bool,
     /// Hashing a vote message to the curve is a third of a batched certificate check.
     messages: VecDeque<RecentVote>,
+    /// The first upload since the app's last submission.
+    first_upload_at: Option<Instant>,
 }
 
 /// What makes the check of a vote's certificate cheaper.
@@ -166,6 +168,7 @@ impl AppAccount {
             verified_round: None,
             has_sent_invalid_certificate: false,
             messages: VecDeque::new(),
+            first_upload_at: None,
         };
         Self {
             app_id: grant.app_id,
@@ -243,6 +246,7 @@ impl AppAccount {
             UploadKind::Blob => {
                 state.charge_blob_request(now);
                 state.prepaid_renewal_count += 1;
+                state.first_upload_at.get_or_insert(now);
             }
             UploadKind::State if state.prepaid_state_count > 0 && size == 0 => {
                 state.prepaid_state_count -= 1;
@@ -396,9 +400,13 @@ impl AppAccount {
         });
     }
 
-    /// The age of the oldest vote that no submitted certificate has matched or passed.
-    pub fn get_oldest_vote_age(&self) -> Duration {
-        (self.state.lock().messages.front()).map_or(Duration::ZERO, |vote| vote.voted_at.elapsed())
+    /// Called for each submission. Returns the age of the first upload since the last one, or that of the
+    /// oldest vote that no submitted certificate has matched or passed, whichever is greater.
+    pub fn take_write_age(&self) -> Duration {
+        let mut state = self.state.lock();
+        let voted_at = state.messages.front().map(|vote| vote.voted_at);
+        let times = voted_at.into_iter().chain(state.first_upload_at.take());
+        times.min().map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     /// Certificates are submitted in order, so the messages of earlier votes are dropped too.

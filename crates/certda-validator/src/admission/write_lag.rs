@@ -19,7 +19,7 @@ const MAX_SAMPLE: Duration = Duration::from_secs(10);
 /// A write across regions takes this long in a healthy network.
 const USUAL_LAG: Duration = Duration::from_millis(400);
 /// Two calls across regions, or a blob whose certificate waits for a state that would cover it.
-const USUAL_VOTE_AGE: Duration = Duration::from_millis(1500);
+const USUAL_WRITE_AGE: Duration = Duration::from_millis(1500);
 const EXTENSION_FACTOR: u32 = 16;
 /// Also how long an app counts as writing after a submission.
 const MAX_EXTENSION: Duration = Duration::from_secs(30);
@@ -48,8 +48,9 @@ impl WriteLag {
     }
 
     /// `age` is the time from a certificate's timestamp to its submission here. A steady delay in it looks
-    /// like a slow clock, so `vote_age`, for which this validator's vote has waited, counts too.
-    pub fn record_submission(&self, app_id: AppId, age: Duration, vote_age: Duration) {
+    /// like a slow clock, and a state's timestamp follows its upload. So `write_age`, the time since
+    /// this validator received the upload or voted, counts too.
+    pub fn record_submission(&self, app_id: AppId, age: Duration, write_age: Duration) {
         let (mut apps, now) = (self.apps.lock(), Instant::now());
         let sample_count = u32::try_from(SAMPLE_COUNT.div_ceil(apps.len().max(1))).unwrap_or(1);
         let app = apps.entry(app_id).or_insert(AppLag {
@@ -62,27 +63,28 @@ impl WriteLag {
             .min(age)
             .min(self.clock_allowance);
         let sample = (age - app.clock_offset)
-            .max(vote_age.saturating_sub(USUAL_VOTE_AGE))
+            .max(write_age.saturating_sub(USUAL_WRITE_AGE))
             .min(MAX_SAMPLE);
         app.average = ((sample_count - 1) * app.average + sample) / sample_count;
         app.updated_at = now;
     }
 
-    /// What is added to each grace period. It runs out when the writes stop.
+    /// What is added to each grace period. It runs out when all writes stop. One app's silence does not
+    /// lower it, since apps that back off in an overload write many seconds apart.
     pub fn compute_grace_extension(&self) -> Duration {
         let (mut apps, now) = (self.apps.lock(), Instant::now());
         apps.retain(|_, app| now - app.updated_at < MAX_EXTENSION);
         let compute_extension = |app: &AppLag| {
-            (EXTENSION_FACTOR * app.average.saturating_sub(USUAL_LAG))
-                .min(MAX_EXTENSION)
-                .saturating_sub(now - app.updated_at)
+            (EXTENSION_FACTOR * app.average.saturating_sub(USUAL_LAG)).min(MAX_EXTENSION)
+        };
+        let Some(updated_at) = apps.values().map(|app| app.updated_at).max() else {
+            return Duration::ZERO;
         };
         let mut extensions: Vec<_> = apps.values().map(compute_extension).collect();
         drop(apps);
         // The lower median, so that one of two apps cannot raise it.
-        (extensions.len().checked_sub(1)).map_or(Duration::ZERO, |last_index| {
-            *extensions.select_nth_unstable(last_index / 2).1
-        })
+        let median_index = (extensions.len() - 1) / 2;
+        (extensions.select_nth_unstable(median_index).1).saturating_sub(now - updated_at)
     }
 }
 
@@ -117,6 +119,18 @@ mod tests {
         assert_eq!(lag.compute_grace_extension(), Duration::ZERO);
         (0..2000).for_each(|_| lag.record_submission(AppId([0; 32]), LATE_AGE, LATE_AGE));
         assert_eq!(lag.compute_grace_extension(), MAX_EXTENSION);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn late_apps_that_back_off_extend_the_grace_periods_for_a_limited_time() {
+        let lag = WriteLag::new(CLOCK_ALLOWANCE);
+        (0..=255).for_each(|app| record_submissions(&lag, app, 1, PROMPT_AGE));
+        (0..=255).for_each(|app| record_submissions(&lag, app, 1, LATE_AGE));
+        for expected_extension in [MAX_EXTENSION, MAX_EXTENSION, Duration::ZERO] {
+            tokio::time::advance(MAX_EXTENSION / 3).await;
+            record_submissions(&lag, 0, 1, PROMPT_AGE);
+            assert_eq!(lag.compute_grace_extension(), expected_extension);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -8,6 +8,7 @@ mod clock_steps;
 mod completion_limits;
 mod completion_load;
 mod completion_timestamps;
+mod congestion;
 mod debt_checks;
 mod delegations;
 mod dishonest_intents;
