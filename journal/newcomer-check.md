@@ -144,3 +144,60 @@ and a certified state cannot be withdrawn. Vendors' checksum headers, such as `x
 
 Not changed: the error for `?wait=10` says "expected a duration" without naming a unit, and `?wait=` on `head` is ignored.
 Not checked: the image build and anything else that needs a Docker engine, and a restore while a proposal is pending.
+
+## Fourth pass, before the third release
+
+A model that had written none of the code followed the rewritten manual with a release build, on an overloaded machine, with 4 to 10 validators.
+The `sh` blocks of the four tutorials and of `epochs.md` were extracted and ran as written, with the sample ledger. The one substitution was
+conda-forge's wasm32 toolchain for `rustup target add`. The test kit of the settlement tutorial was a slightly older build.
+The README's demo, the SDK's `post_and_read`, and the TypeScript example (from the packed archive) ran too. No data was lost, and no answer was wrong.
+
+The runbooks ran one after another on the operator tutorial's network, which ended in epoch 5 with all 12 blocks replayed and on 7 holders.
+No load ran meanwhile. The rows marked with an asterisk used networks of 4 validators.
+
+| Runbook | What was done | Result |
+|---|---|---|
+| Lost disk, restore | Both at once | Both `ready` after about 43 s. `--recover` on unchanged data* still held after the restart |
+| Full disk* | A tmpfs filled by another file | `the disk is full`, with the state still `ready`; healthy at the check 4 s after the deletion |
+| Larger disk, several disks | `cp -a`; a directory added, emptied, replaced and retired | Each state as documented. The failed directory is a `warning`, not a `problem` |
+| Damaged storage* | 8 bytes overwritten in a fragment | One damaged record, repaired |
+| Stalled disk* | `fsfreeze` of a loop device | Reported at the check after 8 s, and cleared after the thaw |
+| A validator does not vote* | 2 of 4 skipped `--init` | The documented log line; the remedy worked |
+| An app has stalled* | `monitored_apps` added, and SIGHUP | The metric appeared |
+| Skewed clock* | libfaketime, 20 s ahead | Reported, and cleared without a restart |
+| Rolling upgrade* | From an earlier build of this wire version | A post succeeded after each step, and all replayed |
+| An operator leaves, move, leaked validator key, leaked admin key | Each approved at the prompt | As documented. The old validator exited with 0 |
+| An amendment is stuck | All withdrew after one approval | `is closed`; `--retry-locked` exited with 4, and `--retry` passed |
+| Quota, writer keys, revocation, failover | With `--offline`, and with an `openssl` signer | Exit codes 7 and 6 where documented; the chain continued each time |
+| 3 of 7 disks lost | One validator forced | It exited after 40 s, and the other two were `ready` 41 s later |
+
+These limits and defaults were observed in the running programs, and agree with the manual:
+
+- Gateway: port 3100; the blob limit of 64 MiB and the state limit of 16 KiB, each at the limit and one byte over; 256 header fields; 100 apps in a stream;
+  tokens of 15 and 16 characters; 2 s for a gap; 1 s for `synchronize`; 2 s to notice an app or a token; 50 s for a wait; the Alt-DA prefix `01 63 02`;
+  a commitment of 169 bytes with 7 validators, whose signer bitmap is 12 bytes shorter than with 100; the final frame of a range; statuses 400, 401, 403, 404, 409, 410, 413, 418, 431 and 503.
+- Network: a vote window of 30 s; a clock allowance of 5 s; quorums of 3 of 4 and 5 of 7; 3 holders for a read with 7; quotas of 16 MiB/s and 40 requests;
+  40 s for a recovery, a restart and a forced recovery; 5 s for a stalled disk.
+- Command line: ranges of 0 bytes and of 1 MiB plus one refused;
+  100 samples, the 30 s timeout and the state directory in `--help`; exit codes 1, 2, 3, 4, 6 and 7.
+
+These were only compared with constants in the source: 64 states in flight, bursts of 3 and 6 s, 32,768 apps, 16,384 kept grants, 10,000 monitored apps,
+64 directories, 1,024 siblings, 250 ms for a slow disk, and 64 KiB/s for a slow client.
+
+| Stumble | Outcome |
+|---|---|
+| Just after a recovery or a withdrawal, `network approve` warned that the attempt was "more than clock_allowance ahead of the validator's time", which reads like a clock fault | The refusal names the remaining delay and its usual cause, with a test. The runbook has a row for it |
+| `?wait=100s` got 400, although the page only said that a wait ends after 50 s | The page states the limit of `60s` |
+| Request headers of 100,000 bytes passed the limit of 64 KiB, and 125,000 did not. The HTTP library checks its buffer only when a parse is incomplete | The page says so. The code is unchanged |
+| The runbooks said to check for `ready`, which a validator with a full disk still is | They also say to check the `problem` column, and what else that column shows |
+| After a plain restart, a voting validator reports `waiting for its earlier votes to expire` | The upgrade runbook says that this is normal |
+| The restore runbook masks the service at boot, and later starts it without removing the mask (found by reading) | The step says to reboot without it |
+| `unverified_states` is empty for a range beyond the head, although the page said that it names every failed app | The page is corrected |
+| Network file, vote, quorum, grant, committee, epoch, challenge period, seat, attempt and lock were used before any definition | Each is defined where it first appears |
+| A second process on a data directory prints "data directory: data directory ..." | Not changed |
+
+A search for similar sentences across the manual found only definitions, warnings and one-line summaries that each page needs, so this pass did not shorten it.
+The corrections added about 360 words.
+
+Not checked: systemd, containers, separate hosts, a failing sync, a corrupt index, `--skip-peers`, a repair that does not finish, a locked amendment,
+an app that is `pending`, and `check-pending` with a block that is really pending.
