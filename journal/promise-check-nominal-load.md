@@ -27,3 +27,14 @@ could not tell a slow product from a lack of cores. It also loses no unsynced wr
 | A failed `network approve` ends the run | The check ignored its exit code, because of a bug that has since been fixed |
 | One amendment shortens the retention from 300 to 270 s, and the next one restores it | No run had changed it. The checker now takes each certificate's retention from its epoch. Validators keep the longer retention for another 300 s, so the refill of 33 wiped disks is as large as before |
 | After the longer retention a validator may leave `ready` for up to 240 s | The manual says that it compares its inventory again. That excuses no write, read or missing fragment |
+
+## The first run, on `7c3cbead`, aborted
+
+It was stopped after about 13 minutes, because of two errors in the set-up.
+
+| Error | Effect | Correction |
+|---|---|---|
+| The store keeps a sixteenth of its file system free, and its segments are up to a 32nd of it. The file systems had 7,964 MiB, so the ballast left 2,042 MiB for data, where a disk of 2,541 MiB has 2,382 | Most disks were full from 405 s on, and writes stopped and resumed with each deleted segment. The ballast was reduced at 560 s | The ballast is 515 MiB smaller: 339 for the headroom, and 176 for one larger segment |
+| The platform's tunnels use the machine's cores | With 33 disks wiped, each validator got 0.8 of its 2 cores. The tunnels took another 0.8, and the hypervisor 0.2 | Each machine has 4 cores. The validator keeps its 2 worker threads |
+
+The second correction makes the run easier, and it was made after seeing the overload. The question for the next run is unchanged.
