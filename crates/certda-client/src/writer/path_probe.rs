@@ -26,6 +26,11 @@ const FIRST_BACKOFF_DIVISOR: u32 = 256;
 /// Probing ends once the backoff is this factor below the first one. It also ends once the backoff is
 /// this factor above the timeout, since the path is then slow without this app's uploads.
 const BACKOFF_RANGE: u32 = 16;
+/// In a known queue, a call waits for its probe for at most the timeout divided by this. It needs the rest
+/// for the probe and three rounds.
+const MAX_WAIT_DIVISOR: u32 = 4;
+/// The path is idle if a probe has queued for at most the lowest `max_queueing` divided by this.
+const IDLE_QUEUEING_DIVISOR: u32 = 2;
 
 #[derive(Clone, Copy)]
 pub(super) struct ProbeSchedule {
@@ -79,6 +84,7 @@ impl ProbeSchedule {
     fn record_probe(
         mut self,
         latency: Duration,
+        queueing: Duration,
         is_slow: bool,
         timeout: Duration,
         random: u8,
@@ -90,7 +96,10 @@ impl ProbeSchedule {
             self.max_queueing = (self.max_queueing / 3 * 4).min(compute_queueing_range(timeout).1);
         }
         let upload_latency = self.upload_latency.take_if(|_| slow_latency.is_some());
+        let is_idle = queueing <= compute_queueing_range(timeout).0 / IDLE_QUEUEING_DIVISOR;
         self.backoff = match (slow_latency, upload_latency) {
+            // The overload has ended, so the backoff refuses no further call.
+            (None, _) if is_idle => (self.backoff / 3 * 2).min(timeout / MAX_WAIT_DIVISOR),
             // Less than a slow probe adds, so that most probes are followed by an upload.
             (None, _) => self.backoff / 3 * 2,
             (Some(latency), None) => latency.max(2 * self.backoff),
@@ -123,8 +132,8 @@ pub(super) async fn wait_for_short_queue(
     let schedule = &context.admission.probe_schedule;
     while let Some(current) = { *schedule.lock() } {
         let probe_at = current.next_probe_at.max(Instant::now());
-        // In a known queue, a call needs three quarters of its timeout for the probe and three rounds.
-        if current.upload_latency.is_none() && deadline - probe_at < timeout / 4 * 3 {
+        let min_remaining_time = timeout - timeout / MAX_WAIT_DIVISOR;
+        if current.upload_latency.is_none() && deadline - probe_at < min_remaining_time {
             let cause = "the path to the validators is congested, so the app backs off".to_owned();
             return Err(WriteError::Overloaded { cause });
         }
@@ -139,11 +148,10 @@ pub(super) async fn wait_for_short_queue(
             (context.observations.lock().fast_quorum_wait).record_quorum_latency(latency);
         // An app that starts into an overload has never seen a request without a queue.
         let min_latency = find_quorum_round_trip_time(context, &probe).unwrap_or(min_latency);
-        let max_latency =
-            (min_latency / 8 * 9 + current.max_queueing).min(timeout / BLOCK_ROUND_TRIP_COUNT);
-        let is_slow = latency > max_latency;
+        let queueing = latency.saturating_sub(min_latency / 8 * 9);
+        let is_slow = queueing > current.max_queueing || latency > timeout / BLOCK_ROUND_TRIP_COUNT;
         let [random, ..] = context.client.environment.generate_seed();
-        *schedule.lock() = current.record_probe(latency, is_slow, timeout, random);
+        *schedule.lock() = current.record_probe(latency, queueing, is_slow, timeout, random);
         if !is_slow {
             break;
         }

@@ -212,21 +212,51 @@ async fn separate_clients_with_two_calls_fill_a_path_at_ten_times_its_capacity()
     assert!(percentage >= 90, "{percentage}");
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a backoff outlasts the overload")]
-async fn known_issue_separate_clients_resume_within_two_timeouts_after_an_overload() {
-    let call_timeout = 5 * SECOND;
-    let writers = start_separate_clients(call_timeout).await;
-    let post_later = async |index: u32, rate: u32| {
+/// Posts `rate` blocks a second through `writers` in turn.
+async fn offer_separate_load(
+    writers: &[Writer],
+    block_count: u32,
+    rate: u32,
+) -> Vec<Result<Verified<Certificate>, certda_client::WriteError>> {
+    let post_later = async |index: u32| {
         sleep(SECOND * index / rate).await;
         let block = [index, rate].map(u32::to_le_bytes).concat();
         let writer = &writers[index as usize % writers.len()];
         post_in_flow(writer, false, block.repeat(BLOCK_BYTES / 8).into(), None).await
     };
-    let rate = 10 * BLOCKS_PER_SECOND;
-    join_all((0..60 * rate).map(|index| post_later(index, rate))).await;
+    join_all((0..block_count).map(post_later)).await
+}
+
+/// Returns the writers two timeouts after an overload of 60 s has ended.
+async fn start_clients_after_overload() -> Vec<Writer> {
+    let (call_timeout, rate) = (5 * SECOND, 10 * BLOCKS_PER_SECOND);
+    let writers = start_separate_clients(call_timeout).await;
+    offer_separate_load(&writers, 60 * rate, rate).await;
     sleep(2 * call_timeout).await;
-    let results = join_all((0..150).map(|index| post_later(index, BLOCKS_PER_SECOND / 2))).await;
+    writers
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_an_overload_an_app_backs_off_only_until_it_finds_the_path_idle() {
+    let post_until_certified = async |writer: &Writer| {
+        while writer.post_blob(create_block(0)).await.is_err() {
+            sleep(SECOND).await;
+        }
+    };
+    for writer in &start_clients_after_overload().await[..20] {
+        (timeout(100 * SECOND, post_until_certified(writer)).await).unwrap();
+        for block_number in 1..5 {
+            sleep(SECOND).await;
+            writer.post_blob(create_block(block_number)).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a backoff outlasts the overload")]
+async fn known_issue_separate_clients_resume_within_two_timeouts_after_an_overload() {
+    let writers = start_clients_after_overload().await;
+    let results = offer_separate_load(&writers, 150, BLOCKS_PER_SECOND / 2).await;
     let failed_count = results.iter().filter(|result| result.is_err()).count();
     assert!(
         failed_count == 0,
