@@ -52,6 +52,7 @@ validator. The [glossary](../docs/glossary.md) has the present terms. T1, T2 and
 | [release-measurements.md](release-measurements.md) | Every run behind the performance page, on separate machines |
 | [write-path.md](write-path.md) | The write path on one machine |
 | [request-path.md](request-path.md) | A validator's CPU for a block: batches that adapt to the load, the allocator, shards, and the remaining profile |
+| [last-tuning.md](last-tuning.md) | Key tables that were all built in one second, shared lookups, the backoff after an overload, LTO, and the remaining profile |
 | [performance-earlier-commits.md](performance-earlier-commits.md) | Figures of commits before releases 0.2.0 and 0.3.0 |
 | [performance-release-0.2.md](performance-release-0.2.md) | Figures of release 0.2.0 on one machine |
 | [performance-release-0.1.md](performance-release-0.1.md) | Performance figures of release 0.1 and earlier commits, with their [plots and data](release-0.1-plots) |
