@@ -129,6 +129,7 @@ validator. The [glossary](../docs/glossary.md) has the present terms. T1, T2 and
 | [health-reporting.md](health-reporting.md) | Reporting whether writes succeed |
 | [containers.md](containers.md) | Containers and the release binary |
 | [deployment.md](deployment.md) | Proxies, limits and mount points |
+| [release-0.3.md](release-0.3.md) | The compatibility, upgrade and install checks of release 0.3.0, and the order of CI's stages |
 
 ## Testing
 
