@@ -43,7 +43,11 @@ On real gateways with most requests under 1 s old, 56 of 839 states still took a
 One case remained: a writer signs its round promptly, is cut off, and delivers the round after a `synchronize` whose lagging clock gave it a lower number. So the round of a `synchronize` is numbered
 twice the clock allowance ahead. The delayed round is then refused, and the next one is late. For those 10 s a new writer needs one more round trip, and gets `Preempted` if that takes over 1 s.
 The first 8 bytes of the nonce, which were zero, now hold the number's lead over the clock. Otherwise a post 10 s after a `synchronize` would take that mark for a concurrent one.
-By reading, a delayed round can still win if it was numbered above a third writer's `synchronize` from the preceding 10 s, on a clock that is faster than the last one's.
+
+**A delayed round with a lead,** found by an independent test. A round that is numbered ahead can itself outrank a later `synchronize`: its writer is synchronizing too, or has just been refused
+for a third writer's `synchronize`. Random histories of two or three writers in virtual time, with clocks within 4.5 s of the true time and links that fail for up to 3 s, each gave three such states in their first 500 seeds.
+For such a round, a post's age now counts until the mark is found. The exception is a mark of the round that preempted the writer, which is known to be earlier; without it, a post after a `synchronize` would fail
+whenever a takeover takes 1 s. After the fix, 4,200 histories had no such state.
 
 `certda bench` synchronized two apps at a time, and now overlaps these waits.
 

@@ -38,7 +38,8 @@ pub(super) struct Precondition {
 /// The mark of another writer, which a takeover has found.
 struct ForeignMark {
     round: WriterRound,
-    takeover_started_at: Instant,
+    /// If `round` is that of a `synchronize`, it was signed by this time.
+    latest_signing_at: Instant,
     found_at: ClockReading,
     /// Two correct clocks differ by at most this. `None` if the other writer has displaced this one.
     /// Unlike a new writer, that seldom finds a mark late, so it can afford to trust no clock.
@@ -52,7 +53,7 @@ impl ForeignMark {
     fn preempts_post(&self, arrived_at: ClockReading) -> bool {
         let marked_at = get_signing_time(&self.round);
         // A prompt post ignores a time in the future, or every failover from a fast clock would fail.
-        match self.takeover_started_at >= arrived_at.instant + MAX_PROMPT_POST_AGE {
+        match self.latest_signing_at >= arrived_at.instant + MAX_PROMPT_POST_AGE {
             _ if arrived_at.instant > self.found_at.instant => false,
             _ if self.previous_found_at > Some(arrived_at.instant) => true,
             true => (self.max_clock_difference)
@@ -65,14 +66,21 @@ impl ForeignMark {
 /// What the writer's takeovers have shown of other writers.
 #[derive(Default)]
 pub(super) struct PreconditionChecker {
-    takeover_started_at: Option<Instant>,
+    /// When the latest takeover began, and its round.
+    takeover_start: Option<(Instant, WriterRound)>,
+    /// The other writer's round that last interrupted this writer.
+    preempting_round: Option<WriterRound>,
     has_taken_over: bool,
     foreign_mark: Option<ForeignMark>,
 }
 
 impl PreconditionChecker {
-    pub fn record_takeover_start(&mut self) {
-        self.takeover_started_at = Some(Instant::now());
+    pub fn record_takeover_start(&mut self, round: WriterRound) {
+        self.takeover_start = Some((Instant::now(), round));
+    }
+
+    pub fn record_preemption(&mut self, round: WriterRound) {
+        self.preempting_round = Some(round);
     }
 
     /// `round` is that of the highest mark in the promises, if it is another writer's.
@@ -81,9 +89,14 @@ impl PreconditionChecker {
         let previous = self.foreign_mark.as_ref();
         if let Some(round) = round.filter(|round| previous.is_none_or(|own| own.round < *round)) {
             let found_at = ClockReading::read_clocks(context);
+            // An own round that is numbered ahead of the clock can outrank a later `synchronize`.
+            // The round that preempted this writer existed before its takeover began.
+            let start = self.takeover_start.filter(|(_, own)| {
+                get_signing_time(own).0 == own.number || self.preempting_round == Some(round)
+            });
             self.foreign_mark = Some(ForeignMark {
                 round,
-                takeover_started_at: self.takeover_started_at.unwrap_or(found_at.instant),
+                latest_signing_at: start.map_or(found_at.instant, |(instant, _)| instant),
                 found_at,
                 max_clock_difference: is_new_writer.then(|| context.get_max_clock_difference()),
                 previous_found_at: previous.map(|own| own.found_at.instant),

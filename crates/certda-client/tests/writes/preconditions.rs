@@ -211,6 +211,75 @@ async fn a_takeover_that_was_cut_off_during_a_synchronize_on_a_lagging_clock_add
     assert_matches!((result, next_sequence), (Err(WriteError::Preempted), 1));
 }
 
+/// The delayed round is for its writer's own `synchronize`, or is numbered above a third writer's.
+#[tokio::test(start_paused = true)]
+async fn a_delayed_round_that_outranks_a_later_synchronize_adds_no_state() {
+    for (is_own_synchronize, skew_ms) in [(true, -4000), (false, 4000)] {
+        let cluster = Cluster::new();
+        start_writer_with_one_state(&cluster).await;
+        if !is_own_synchronize {
+            (open_skewed_writer(&cluster, 9000).synchronize().await).unwrap();
+        }
+        let writer = cluster.open_writer();
+        let own_synchronize = async {
+            if is_own_synchronize {
+                writer.synchronize().await.unwrap();
+            }
+        };
+        let post = async {
+            sleep(SYNCHRONIZE_DELAY).await;
+            writer.post_block(create_block(1), ROOT, Some(1)).await
+        };
+        let synchronize = async {
+            // The third writer's round must first refuse one of `writer`.
+            sleep(match is_own_synchronize {
+                true => SYNCHRONIZE_DELAY / 2,
+                false => SYNCHRONIZE_DELAY + ROUND_TRIP / 4,
+            })
+            .await;
+            let connections = cluster.disconnect_writers();
+            sleep(SYNCHRONIZE_DELAY).await;
+            let result = open_skewed_writer(&cluster, skew_ms).synchronize().await;
+            (connections.iter()).for_each(|connection| connection.reopen());
+            result.unwrap()
+        };
+        let (result, next_sequence, ()) = futures::join!(post, synchronize, own_synchronize);
+        assert_matches!(
+            (result, next_sequence),
+            (Err(WriteError::Preempted), 1),
+            "skew_ms {skew_ms}"
+        );
+        assert_eq!(post_after_failover(&cluster).await, 1);
+    }
+}
+
+/// As `certda synchronize` and then `certda post` do.
+async fn post_after_synchronize_with_new_writer(round_trip: Duration) -> WriteResult {
+    let cluster = Cluster::new();
+    cluster.start_writer().await;
+    cluster.set_round_trip(round_trip);
+    (cluster.open_writer())
+        .post_block(create_block(0), ROOT, Some(0))
+        .await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_writers_post_after_a_synchronize_succeeds_on_a_slow_network() {
+    let result = post_after_synchronize_with_new_writer(Duration::from_millis(900)).await;
+    assert_eq!(get_header(result).sequence, 0);
+}
+
+/// The first round is below that of `synchronize`, and the post is over 1 s old at the second.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an earlier synchronize preempts the post")]
+async fn known_issue_a_slow_first_answer_after_a_synchronize_preempts_a_new_writer() {
+    let result = post_after_synchronize_with_new_writer(Duration::from_millis(1100)).await;
+    assert!(
+        !matches!(result, Err(WriteError::Preempted)),
+        "known issue: an earlier synchronize preempts the post"
+    );
+}
+
 /// Also at the time that the number of the `synchronize` round names.
 #[tokio::test(start_paused = true)]
 async fn a_post_after_another_writers_synchronize_succeeds_without_a_delay() {
