@@ -73,7 +73,12 @@ The cells are the goodput during the overload, in percent, and the failures of t
 
 Each cell is one seed, and ten apps are too few to rank the last five rows. We chose the rule with a guarantee: once an app has found the path idle, its backoff refuses no call until a probe is slow again.
 Its limit is half of the lowest limit for a fast probe, since real overloads hold their probes near that limit, and must not look idle. **Only virtual time has run it.**
-The wait for the first probe remains, as a known issue: a cap on it lowers the goodput of a heavy overload.
+A cap on the wait for the first probe lowers the goodput of a heavy overload, since every fast probe admits an upload.
+
+**An early probe that counts only on an idle path** has no such cost. A call that the backoff would refuse sends one, at most once in each timeout.
+Two timeouts after an overload, 150 apps posted in turn at half the capacity. In four passes, 33, 10, 1 and 0 writes failed before, and 1, 0, 0 and 0 now.
+The goodput in ten overloads, of 2 to 10 times the capacity with timeouts of 2 to 10 s and both flows, was 96 to 103% before and is 95 to 102% now.
+A limit for "idle" that is twice as high changed nothing. These runs are in virtual time, where a probe costs a validator nothing. On real machines it adds up to one `Ping` for each app and timeout.
 
 ## Tried, and not adopted
 

@@ -79,4 +79,4 @@ The experiment forced it with `ip route replace ... congctl lock cubic`.
 - When all validators start together, their passes cost `n` squared times the apps, and are not paced by congestion in the network.
 - The dip at the start is unchanged.
 - **A backoff outlasts the overload.** It grows to 16 timeouts, and nothing ends the wait early. On the 100 machines, a third of 30 other apps still failed 18 s after an overload of 60 s.
-  In `known_issue_separate_clients_resume_within_two_timeouts_after_an_overload`, 30 of 150 do. A lower cap was not built: the probes would then grow with the number of apps, and each is a request to every validator.
+  In `known_issue_separate_clients_resume_within_two_timeouts_after_an_overload`, 30 of 150 did, until [a later change](last-tuning.md#the-backoff-after-an-overload). A lower cap was not built: the probes would then grow with the number of apps, and each is a request to every validator.

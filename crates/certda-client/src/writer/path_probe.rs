@@ -36,6 +36,8 @@ const IDLE_QUEUEING_DIVISOR: u32 = 2;
 pub(super) struct ProbeSchedule {
     backoff: Duration,
     next_probe_at: Instant,
+    /// From then on, a call that the backoff would refuse first tests whether the path is idle.
+    idle_test_at: Instant,
     /// Of the upload that started the probing, until a probe has been slow.
     upload_latency: Option<Duration>,
     probe_latency: Duration,
@@ -47,6 +49,10 @@ pub(super) struct ProbeSchedule {
 fn compute_queueing_range(timeout: Duration) -> (Duration, Duration) {
     let target = timeout / TARGET_LATENCY_DIVISOR;
     (target / MAX_LATENCY_RATIO, target)
+}
+
+fn is_path_idle(queueing: Duration, timeout: Duration) -> bool {
+    queueing <= compute_queueing_range(timeout).0 / IDLE_QUEUEING_DIVISOR
 }
 
 impl ProbeSchedule {
@@ -67,6 +73,7 @@ impl ProbeSchedule {
         (is_standing_queue || is_late).then(|| Self {
             backoff: timeout / FIRST_BACKOFF_DIVISOR,
             next_probe_at: Instant::now(),
+            idle_test_at: Instant::now() + timeout,
             upload_latency: Some(latency),
             probe_latency: Duration::ZERO,
             max_queueing: compute_queueing_range(timeout).0,
@@ -96,7 +103,7 @@ impl ProbeSchedule {
             self.max_queueing = (self.max_queueing / 3 * 4).min(compute_queueing_range(timeout).1);
         }
         let upload_latency = self.upload_latency.take_if(|_| slow_latency.is_some());
-        let is_idle = queueing <= compute_queueing_range(timeout).0 / IDLE_QUEUEING_DIVISOR;
+        let is_idle = is_path_idle(queueing, timeout);
         self.backoff = match (slow_latency, upload_latency) {
             // The overload has ended, so the backoff refuses no further call.
             (None, _) if is_idle => (self.backoff / 3 * 2).min(timeout / MAX_WAIT_DIVISOR),
@@ -109,6 +116,7 @@ impl ProbeSchedule {
             (Some(_), Some(_)) => 2 * self.backoff,
         };
         self.next_probe_at = Instant::now() + self.backoff / 256 * random.into();
+        self.idle_test_at = Instant::now() + timeout;
         let min_backoff = timeout / FIRST_BACKOFF_DIVISOR / BACKOFF_RANGE;
         (self.backoff > min_backoff && self.backoff / BACKOFF_RANGE < timeout).then_some(self)
     }
@@ -123,6 +131,40 @@ fn find_quorum_round_trip_time(context: &Context, probe: &Exchange) -> Option<Du
         .max()
 }
 
+/// Returns the latency of a request without a fragment, and how much of that it has queued.
+async fn measure_probe(
+    context: &Arc<Context>,
+    deadline: Instant,
+) -> Result<(Duration, Duration), WriteError> {
+    let started_at = Instant::now();
+    let mut probe = Exchange::from_request(context, Request::Ping);
+    let quorum = probe.collect_acceptances(context.thresholds().quorum());
+    let Ok(Ok(())) = timeout_at(deadline, quorum).await else {
+        return Err(probe.collector().create_error());
+    };
+    let latency = started_at.elapsed();
+    let min_latency = (context.observations.lock().fast_quorum_wait).record_quorum_latency(latency);
+    // An app that starts into an overload has never seen a request without a queue.
+    let min_latency = find_quorum_round_trip_time(context, &probe).unwrap_or(min_latency);
+    Ok((latency, latency.saturating_sub(min_latency / 8 * 9)))
+}
+
+/// A probe before its time, at most once in each timeout. It counts only if the path is idle, so it ends
+/// the backoff of an overload that is over, and admits no upload to one that lasts.
+async fn find_idle_path(
+    context: &Arc<Context>,
+    deadline: Instant,
+    timeout: Duration,
+) -> Option<(Duration, Duration)> {
+    let now = Instant::now();
+    let schedule = &context.admission.probe_schedule;
+    (schedule.lock().as_mut())
+        .filter(|current| current.idle_test_at <= now)?
+        .idle_test_at = now + timeout;
+    let probe = measure_probe(context, deadline.min(now + timeout / MAX_WAIT_DIVISOR));
+    (probe.await.ok()).filter(|(_, queueing)| is_path_idle(*queueing, timeout))
+}
+
 /// Returns once an upload may start, or refuses it.
 pub(super) async fn wait_for_short_queue(
     context: &Arc<Context>,
@@ -133,22 +175,16 @@ pub(super) async fn wait_for_short_queue(
     while let Some(current) = { *schedule.lock() } {
         let probe_at = current.next_probe_at.max(Instant::now());
         let min_remaining_time = timeout - timeout / MAX_WAIT_DIVISOR;
-        if current.upload_latency.is_none() && deadline - probe_at < min_remaining_time {
+        let is_refused =
+            current.upload_latency.is_none() && deadline - probe_at < min_remaining_time;
+        let (latency, queueing) = if is_refused {
             let cause = "the path to the validators is congested, so the app backs off".to_owned();
-            return Err(WriteError::Overloaded { cause });
-        }
-        sleep_until(probe_at).await;
-        let mut probe = Exchange::from_request(context, Request::Ping);
-        let quorum = probe.collect_acceptances(context.thresholds().quorum());
-        let Ok(Ok(())) = timeout_at(deadline, quorum).await else {
-            return Err(probe.collector().create_error());
+            (find_idle_path(context, deadline, timeout).await)
+                .ok_or(WriteError::Overloaded { cause })?
+        } else {
+            sleep_until(probe_at).await;
+            measure_probe(context, deadline).await?
         };
-        let latency = probe_at.elapsed();
-        let min_latency =
-            (context.observations.lock().fast_quorum_wait).record_quorum_latency(latency);
-        // An app that starts into an overload has never seen a request without a queue.
-        let min_latency = find_quorum_round_trip_time(context, &probe).unwrap_or(min_latency);
-        let queueing = latency.saturating_sub(min_latency / 8 * 9);
         let is_slow = queueing > current.max_queueing || latency > timeout / BLOCK_ROUND_TRIP_COUNT;
         let [random, ..] = context.client.environment.generate_seed();
         *schedule.lock() = current.record_probe(latency, queueing, is_slow, timeout, random);

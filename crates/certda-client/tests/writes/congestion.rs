@@ -252,6 +252,17 @@ async fn after_an_overload_an_app_backs_off_only_until_it_finds_the_path_idle() 
     }
 }
 
+/// Each app posts once in each pass of 15 s, and the first pass keeps the path half busy.
+#[tokio::test(start_paused = true)]
+async fn apps_test_for_an_idle_path_long_before_their_backoff_ends() {
+    let writers = start_clients_after_overload().await;
+    for max_failed_count in [3, 0] {
+        let results = offer_separate_load(&writers, 150, BLOCKS_PER_SECOND / 2).await;
+        let failed_count = results.iter().filter(|result| result.is_err()).count();
+        assert!(failed_count <= max_failed_count, "{failed_count}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: a backoff outlasts the overload")]
 async fn known_issue_separate_clients_resume_within_two_timeouts_after_an_overload() {
