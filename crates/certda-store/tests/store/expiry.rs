@@ -57,6 +57,24 @@ fn data_outlives_its_promise_and_disk_use_stays_near_rate_times_retention() {
     }
 }
 
+/// The network has epoch 0, so it may lack a longer retention of epoch 1.
+#[test]
+fn nothing_expires_until_the_network_has_reached_the_marked_epoch() {
+    let (fixture, _) = Fixture::in_memory(Some(RETENTION));
+    let chain = create_chain(&fixture.network, 1, 1, 100);
+    let store = fixture.open_intact();
+    commit_blocks(&store, &chain);
+    store.mark_epoch(Epoch(1)).unwrap();
+    drop(store);
+    let store = fixture.open_store().store;
+    store.mark_epoch(Epoch::FIRST).unwrap();
+    (0..60).for_each(|second| maintain_at(&store, second));
+    assert_eq!(list_keys(&store), [chain[0].to_key()]);
+    store.mark_epoch(Epoch(1)).unwrap();
+    (60..120).for_each(|second| maintain_at(&store, second));
+    assert_eq!(list_keys(&store), []);
+}
+
 #[test]
 fn expiry_empties_the_lists_and_the_index() {
     let (fixture, disk) = Fixture::in_memory(Some(RETENTION));
