@@ -86,7 +86,7 @@ fn seeds_with_long_outages_pass() {
 }
 
 /// Any change of timing gives these seeds other faults, so each bug also has a scripted test.
-/// `docs/simulation.md` lists them.
+/// `journal/simulation-checks.md` lists them.
 #[test]
 fn seeds_that_once_failed_pass() {
     // A wiped validator reported `Ready` while a holder of a hidden blob was unreachable.
@@ -110,6 +110,12 @@ fn seeds_that_once_failed_pass() {
     assert_seeds_pass([28502].into_iter());
     // A takeover started over just before its call timed out, so the error did not ask the app for its bytes.
     assert_seeds_pass([6804].into_iter());
+    // A recovered validator had adopted a prepared intent, and the app did not supply its bytes.
+    assert_seeds_pass([14484].into_iter());
+    // A seat's previous operator answered a round after its successor had voted.
+    assert_seeds_pass([321_709].into_iter());
+    // `k` validators had two different old certificates of one state.
+    assert_seeds_pass([452_542].into_iter());
 }
 
 #[test]
@@ -144,6 +150,7 @@ fn seeds_with_epoch_changes_pass() {
         "retired",
         "seat_wait",
         "forgery",
+        "forged_times",
     ] {
         assert!(
             counts.contains_key(&format!("epoch/{event}")),

@@ -2,7 +2,8 @@
 
 use super::ledger::Finding;
 use certda_core::{
-    AppId, Intent, Request, Response, RoundPromise, Timestamp, ValidatorIndex, WriterRound,
+    AppId, Intent, Request, Response, RoundPromise, StateHeader, Timestamp, ValidatorIndex,
+    WriterRound,
 };
 use std::collections::BTreeMap;
 
@@ -13,6 +14,8 @@ pub(super) struct Acknowledged {
     mark_round: Option<WriterRound>,
     /// The highest intent at each sequence.
     intents: BTreeMap<u64, Intent>,
+    /// The headers of the prepared intents in its last promise.
+    prepared_headers: Vec<StateHeader>,
 }
 
 #[derive(Default)]
@@ -42,11 +45,26 @@ impl Acceptors {
         (self.0.get(&(validator, app_id)).cloned()).unwrap_or_default()
     }
 
-    pub fn add_acknowledgement(&mut self, validator: ValidatorIndex, request: &Request) {
+    /// The validators whose last promise has a prepared intent of `header`.
+    pub fn list_intent_reporters(&self, header: &StateHeader) -> Vec<ValidatorIndex> {
+        let reporters = (self.0.iter()).filter(|(_, own)| own.prepared_headers.contains(header));
+        reporters.map(|((validator, _), _)| *validator).collect()
+    }
+
+    pub fn add_acknowledgement(
+        &mut self,
+        validator: ValidatorIndex,
+        request: &Request,
+        response: &Response,
+    ) {
         let Some(round) = get_round(request) else {
             return;
         };
         let acknowledged = self.0.entry((validator, round.app_id)).or_default();
+        if let Response::RoundPromise(promise) = response {
+            let prepared = (promise.intents.accepted.iter()).filter(|own| !own.is_confirmed());
+            acknowledged.prepared_headers = prepared.map(|own| own.header).collect();
+        }
         match request {
             // An intent for the head is acknowledged, and neither it nor its round is stored.
             Request::Prepare { intent, .. } | Request::ConfirmIntent(intent) => {

@@ -162,6 +162,12 @@ impl Cluster {
         predecessor.map(|(_, running)| running.clone())
     }
 
+    /// Whether `process` is the validator of an earlier operator of its seat.
+    pub fn is_predecessor(&self, process: &Process) -> bool {
+        let mut predecessors = self.nodes[process.host].predecessors.iter();
+        predecessors.any(|(_, running)| std::ptr::eq(&*running.process, process))
+    }
+
     pub fn has_ever_lost_data(&self, index: ValidatorIndex) -> bool {
         self.nodes[index.to_usize()].has_ever_lost_data
     }

@@ -6,7 +6,9 @@ use super::key_changes::check_delegation;
 use super::ledger::Certifiable;
 use super::probe::{find_missing_blob, list_app_states, query_index};
 use super::process::Process;
-use super::read_checks::{Availability, check_blob, check_head, check_state};
+use super::read_checks::{
+    Availability, check_blob, check_certificate_times, check_head, check_state,
+};
 use super::world::World;
 use certda_client::Reader;
 use certda_core::{AppId, AppState, Epoch, Request, Response, ValidatorState};
@@ -214,6 +216,9 @@ async fn check_state_certificates(
         let Some(Response::States(answer)) = query_index(world, index, request).await else {
             return Err(format!("validator {index} does not answer"));
         };
+        for certificate in answer.certificates.0.iter().chain(&answer.app_state.head) {
+            check_certificate_times(world, certificate);
+        }
         let ledger = world.ledger.lock();
         for entry in (0..state_count).filter_map(|index| ledger.find_final_entry(app_id, index)) {
             let mut stored = answer.certificates.0.iter();
@@ -229,7 +234,15 @@ async fn check_state_certificates(
     Ok(())
 }
 
-/// Reads every blob, and the states below `heads`, with only `k` honest validators reachable.
+/// The times of such a state may need the answers of `2f + 1` validators (S25).
+fn has_several_old_copies(world: &World, entry: &Certifiable) -> bool {
+    let times = world.ledger.lock().list_certificate_times(entry.subject);
+    let old_times = (times.iter()).filter(|(_, epoch)| world.epochs.network.is_old_epoch(*epoch));
+    old_times.count() > 1
+}
+
+/// Reads every blob, and the states below `heads`, with only `k` honest validators reachable. A state
+/// that [`has_several_old_copies`] is read from all honest validators.
 async fn read_from_random_validators(world: &Arc<World>, heads: Option<&Heads>) {
     let validators = world.random.shuffle_items(world.scenario.list_honest());
     let validator_count = world.scenario.thresholds.validator_count();
@@ -247,6 +260,11 @@ async fn read_from_random_validators(world: &Arc<World>, heads: Option<&Heads>) 
                 .get(&header.app_id)
                 .is_some_and(|state_count| header.sequence < *state_count)
         {
+            if !has_several_old_copies(world, entry) {
+                return check_state(world, &reader, entry, Availability::Required).await;
+            }
+            let honest = BTreeSet::from_iter(world.scenario.list_honest());
+            let reader = Reader::new(world.create_client(&process, Some(honest)));
             check_state(world, &reader, entry, Availability::Required).await;
         }
     });

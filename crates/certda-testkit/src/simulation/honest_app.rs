@@ -298,11 +298,25 @@ impl HonestApp {
     pub async fn may_need_bytes(&self, header: &StateHeader) -> bool {
         let scenario = &self.world.scenario;
         let fast_quorum = self.world.proposals.lock().find_lowest_fast_quorum(header);
-        let may_be_undecided = fast_quorum.is_some_and(|fast_quorum| {
-            fast_quorum < scenario.thresholds.quorum() + scenario.byzantine.len()
-        });
-        may_be_undecided
+        let lowered = fast_quorum.filter(|own| *own < scenario.thresholds.validator_count());
+        let may_be_undecided = |adopter_count: usize| {
+            let silent_count = scenario.byzantine.len() + adopter_count;
+            lowered.is_some_and(|own| own < scenario.thresholds.quorum() + silent_count)
+        };
+        may_be_undecided(0)
             || (self.world.has_expired_blob(header) && !self.is_droppable(header).await)
+            || (lowered.is_some() && may_be_undecided(self.count_adopters(header).await))
+    }
+
+    /// The honest validators that have lost data, and report a prepared intent of `header` without its fragment.
+    async fn count_adopters(&self, header: &StateHeader) -> usize {
+        let mut adopters = (self.world.acceptors.lock()).list_intent_reporters(header);
+        adopters.retain(|index| self.world.cluster.lock().has_ever_lost_data(*index));
+        if !adopters.is_empty() {
+            let holders = list_holders(&self.world, header.blob_id).await;
+            adopters.retain(|index| !holders.contains(index));
+        }
+        adopters.len()
     }
 
     /// Whether a quorum of the honest validators has no binding lock at the sequence of `header`, and

@@ -1,7 +1,7 @@
 //! A Byzantine validator that holds every key of the old epochs, and forges certificates with them.
 //!
 //! It answers only requests of its own epoch, so each receiver regards those epochs as old too. Every
-//! forgery names the receiver as a signer, and a blob that does not exist.
+//! forgery names the receiver as a signer. It has a blob that does not exist, or a true header with other times.
 
 use super::process::Process;
 use super::transport::SimulatedTransport;
@@ -23,6 +23,7 @@ use tokio::time::sleep;
 const SUBMISSION_INTERVAL: Duration = Duration::from_secs(2);
 /// Peers compare only certificates that their apps have had time to submit.
 const INVENTORY_AGE: Duration = Duration::from_secs(4);
+const TIMESTAMP_SHIFT: Duration = Duration::from_secs(7);
 
 pub(super) struct Forger {
     world: Arc<World>,
@@ -80,16 +81,50 @@ impl Forger {
     }
 
     fn forge_certificate(&self, epoch: Epoch, subject: Subject) -> Certificate {
+        self.add_forgery(epoch, subject, self.timestamp)
+    }
+
+    fn add_forgery(&self, epoch: Epoch, subject: Subject, timestamp: Timestamp) -> Certificate {
         self.world.count_event("epoch/forgery");
-        let certificate = (self.world.epochs).sign_certificate(epoch, subject, self.timestamp);
+        let certificate = (self.world.epochs).sign_certificate(epoch, subject, timestamp);
         let key = CertificateKey::from_certificate(&certificate);
         self.inventory.lock().insert(key, certificate.clone());
         certificate
     }
 
+    /// Replaces each of `certificates` with one of the same subject. Its blob id selects the timestamp
+    /// and the old epoch, so that all forgers agree.
+    fn forge_times<'a>(&self, certificates: impl IntoIterator<Item = &'a mut Certificate>) {
+        let old_epoch_count = self.validator.get_network().epoch().0.saturating_sub(1);
+        for certificate in certificates.into_iter().filter(|_| old_epoch_count > 0) {
+            let [timestamp_byte, epoch_byte, ..] = certificate.subject.blob_id().0;
+            let timestamp = match timestamp_byte % 4 {
+                0 => self.timestamp,
+                1 => certificate.timestamp - TIMESTAMP_SHIFT,
+                2 => certificate.timestamp + TIMESTAMP_SHIFT,
+                _ => certificate.timestamp,
+            };
+            let (subject, epoch) = (
+                certificate.subject,
+                Epoch(u16::from(epoch_byte) % old_epoch_count),
+            );
+            let key = CertificateKey::from_certificate(&Certificate {
+                timestamp,
+                ..certificate.clone()
+            });
+            let known = self.inventory.lock().get(&key).cloned();
+            *certificate = known.unwrap_or_else(|| self.add_forgery(epoch, subject, timestamp));
+            self.world.count_event("epoch/forged_times");
+        }
+    }
+
     /// Replaces `head` with a successor, and returns that. It adds a rival of `head`, and a blob, to the
-    /// inventory.
+    /// inventory. With `has_forged_times` it changes only the times of `head`.
     fn forge_head(&self, app_id: AppId, head: &mut Option<Certificate>) -> Option<Certificate> {
+        if self.world.scenario.has_forged_times {
+            self.forge_times(head);
+            return None;
+        }
         let epoch = Epoch(self.validator.get_network().epoch().0.checked_sub(2)?);
         let header = head
             .as_ref()
@@ -126,6 +161,9 @@ impl Forger {
             (Request::GetStates { app_id, .. }, Response::States(answer)) => {
                 let forged = self.forge_head(*app_id, &mut answer.app_state.head);
                 answer.last_expired = forged.or(answer.last_expired.take());
+                if self.world.scenario.has_forged_times {
+                    self.forge_times(&mut answer.certificates.0);
+                }
             }
             (Request::PromiseRound(round), Response::RoundPromise(promise)) => {
                 self.forge_head(round.app_id, &mut promise.head);
@@ -137,7 +175,9 @@ impl Forger {
                 let network = self.validator.get_network();
                 let epoch = Epoch(network.epoch().0.saturating_sub(2));
                 for (claim, confirmation) in claims.0.iter().zip(&mut confirmations.0) {
-                    let timestamp = claim.get_key().timestamp;
+                    let key = claim.get_key();
+                    let timestamp = key.timestamp;
+                    let epoch = (self.inventory.lock().get(&key)).map_or(epoch, |own| own.epoch);
                     *confirmation = Some(CertificateTimes::new(network, timestamp, epoch));
                 }
             }

@@ -148,6 +148,16 @@ impl Ledger {
         }
     }
 
+    /// The timestamp and the epoch of each certificate that the votes for `subject` allow.
+    pub fn list_certificate_times(&self, subject: Subject) -> Vec<(Timestamp, Epoch)> {
+        let range =
+            (subject, Timestamp(0), Epoch::FIRST)..=(subject, Timestamp(u64::MAX), Epoch(u16::MAX));
+        (self.epoch_voters.range(range))
+            .filter(|(_, voters)| voters.len() >= self.required_vote_count)
+            .map(|((_, timestamp, epoch), _)| (*timestamp, *epoch))
+            .collect()
+    }
+
     pub fn has_blob_vote(&self, blob_id: BlobId, timestamp: Timestamp) -> bool {
         (self.voters.keys())
             .any(|(subject, voted_at)| (subject.blob_id(), *voted_at) == (blob_id, timestamp))
@@ -165,10 +175,13 @@ impl Ledger {
         &self,
         validator: ValidatorIndex,
         app_id: AppId,
+        max_epoch: Option<Epoch>,
     ) -> BTreeSet<StateHeader> {
         let slots = self.slots.range((app_id, 0)..=(app_id, u64::MAX));
         let get_header = |statement: &Statement| match statement {
-            Statement::Vote(vote) if vote.validator == validator => {
+            Statement::Vote(vote)
+                if vote.validator == validator && max_epoch.is_none_or(|max| vote.epoch <= max) =>
+            {
                 vote.subject.state_header().copied()
             }
             _ => None,

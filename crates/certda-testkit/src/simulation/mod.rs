@@ -34,6 +34,7 @@ mod request_filter;
 mod scenario;
 mod scripted_app;
 mod transport;
+mod view_check;
 mod world;
 
 use certda_core::to_milliseconds;

@@ -138,7 +138,8 @@ impl World {
         }
         let (world, is_completion) = (self.clone(), matches!(request, Request::Complete(_)));
         let is_store_blob = matches!(request, Request::StoreBlob(_));
-        let check_acceptor = is_honest.then(|| self.begin_round_request(validator, request));
+        let check_acceptor =
+            is_honest.then(|| self.begin_round_request(server, validator, epoch, request));
         move |response| {
             if let Some(check_acceptor) = check_acceptor.flatten() {
                 check_acceptor(response);
@@ -199,17 +200,22 @@ impl World {
     /// Like [`Self::begin_request`], for the requests of a round. `None` for any other.
     fn begin_round_request(
         self: &Arc<Self>,
+        server: &Process,
         validator: ValidatorIndex,
+        epoch: Epoch,
         request: &Request,
     ) -> Option<impl FnOnce(&Response) + Send + use<>> {
         let (round, world, request) = (get_round(request)?, self.clone(), request.clone());
         let mut acknowledged = (self.acceptors.lock()).get_acknowledged(validator, round.app_id);
-        let voted_headers = (self.ledger.lock()).list_voted_headers(validator, round.app_id);
+        // A seat's previous operator cannot know the votes of its successor, which are of later epochs.
+        let max_epoch = (self.cluster.lock().is_predecessor(server)).then_some(epoch);
+        let voted_headers =
+            (self.ledger.lock()).list_voted_headers(validator, round.app_id, max_epoch);
         Some(move |response: &Response| {
             if !is_acknowledgement(response) {
                 return;
             }
-            (world.acceptors.lock()).add_acknowledgement(validator, &request);
+            (world.acceptors.lock()).add_acknowledgement(validator, &request, response);
             let mut result = match response {
                 Response::RoundPromise(promise) => {
                     (world.ledger.lock()).add_promise(validator, promise, voted_headers)

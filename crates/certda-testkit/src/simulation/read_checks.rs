@@ -2,9 +2,10 @@
 
 use super::ledger::Certifiable;
 use super::process::Process;
+use super::view_check::ViewChecker;
 use super::world::World;
 use certda_client::{ReadError, Reader};
-use certda_core::{AppId, Epoch, StateHeader};
+use certda_core::{AppId, Certificate, Epoch, Timestamp};
 use std::sync::Arc;
 use tokio::time::sleep;
 
@@ -20,7 +21,8 @@ pub(super) enum Availability {
 /// Reads random certifiable subjects while faults are injected.
 pub(super) async fn read_during_faults(world: Arc<World>) {
     let process = Process::start(&world, world.add_host());
-    let reader = Reader::new(world.create_client(&process, None));
+    let view_checker = ViewChecker::new(&world, world.create_client(&process, None));
+    let reader = &view_checker.reader;
     let read = async {
         while world.is_injecting_faults() {
             sleep(world.random.draw_duration(0..=3000)).await;
@@ -30,20 +32,20 @@ pub(super) async fn read_during_faults(world: Arc<World>) {
             };
             let entry = (world.random).choose_item(&[latest, world.random.choose_item(&entries)]);
             match (entry.subject.state_header(), world.random.draw_count(0..=4)) {
-                (Some(header), 0) => check_view(&world, &reader, header).await,
+                (Some(header), 0) => view_checker.check_view(header).await,
                 (Some(header), 2) => {
                     check_head(
                         &world,
-                        &reader,
+                        reader,
                         header.app_id,
                         Availability::MayBeUnavailable,
                     )
                     .await
                 }
                 (Some(_), 1) => {
-                    check_state(&world, &reader, &entry, Availability::MayBeUnavailable).await
+                    check_state(&world, reader, &entry, Availability::MayBeUnavailable).await
                 }
-                _ => check_blob(&world, &reader, &entry, Availability::MayBeUnavailable).await,
+                _ => check_blob(&world, reader, &entry, Availability::MayBeUnavailable).await,
             }
         }
     };
@@ -97,7 +99,10 @@ pub(super) async fn check_state(
         return;
     };
     match reader.get_state(header.app_id, header.sequence).await {
-        Ok(certificate) if certificate.subject == entry.subject => world.count_event("read/state"),
+        Ok(certificate) if certificate.subject == entry.subject => {
+            world.count_event("read/state");
+            check_certificate_times(world, &certificate);
+        }
         Ok(certificate) => {
             let detail = format!("a read of {entry:?} returned {certificate:?}");
             world.report_violation("P3_wrong_state", detail);
@@ -109,23 +114,34 @@ pub(super) async fn check_state(
     }
 }
 
-/// A view that is requested after `header` became certifiable shows it, a lock at its sequence,
-/// or a later state.
-async fn check_view(world: &World, reader: &Reader, header: &StateHeader) {
-    let Ok(view) = reader.get_app(header.app_id).await else {
-        return world.count_event("read/unavailable");
-    };
-    world.count_event("read/view");
-    if view.equivocation.is_some() && world.proposals.lock().is_honest_app(header.app_id) {
-        world.report_violation("honest_app_accused", format!("{view:?}"));
+/// S25: the timestamp and the end of the retention each lie between those of two true certificates.
+/// Validators do not compare the times of expired ones.
+pub(super) fn check_certificate_times(world: &World, certificate: &Certificate) {
+    let true_times = world
+        .ledger
+        .lock()
+        .list_certificate_times(certificate.subject);
+    if !world.scenario.has_leaked_keys
+        || (true_times.iter()).any(|(own, _)| world.may_be_expired(*own))
+    {
+        return;
     }
-    let locked_ends = view.pending.iter().map(|lock| lock.header().sequence + 1);
-    // A head that is old and unconfirmed shows only in this bound (H6).
-    let has_old_epoch = world.epochs.network.is_old_epoch(Epoch::FIRST);
-    let bound = (view.highest_locked_sequence).filter(|_| has_old_epoch);
-    let locked_ends = locked_ends.chain(bound.map(|sequence| sequence + 1));
-    if locked_ends.fold(view.next_sequence(), u64::max) <= header.sequence {
-        world.report_violation("stale_view", format!("{view:?} omits {header:?}"));
+    let compute_times = |(timestamp, epoch): (Timestamp, Epoch)| {
+        let retention = world.epochs.get_network(epoch).parameters().retention;
+        [
+            timestamp,
+            retention.map_or(Timestamp(u64::MAX), |own| timestamp + own),
+        ]
+    };
+    let times = compute_times((certificate.timestamp, certificate.epoch));
+    let is_between = |index: usize| {
+        let mut bounds = true_times.iter().map(|own| compute_times(*own)[index]);
+        bounds.clone().any(|bound| bound <= times[index])
+            && bounds.any(|bound| bound >= times[index])
+    };
+    if !(0..times.len()).all(is_between) {
+        let detail = format!("{certificate:?} lies outside the certifiable times {true_times:?}");
+        world.report_violation("forged_times", detail);
     }
 }
 
@@ -139,6 +155,9 @@ pub(super) async fn check_head(
 ) {
     let state_count = world.ledger.lock().count_final_states().remove(&app_id);
     let result = reader.get_head(app_id).await;
+    if let Ok(head) = &result {
+        check_certificate_times(world, head);
+    }
     let check = match (result.as_ref()).map(|head| head.subject.state_header()) {
         Ok(Some(header)) if !world.ledger.lock().is_final(header) => "P3_wrong_state",
         Ok(Some(header)) if Some(header.sequence + 1) >= state_count => {

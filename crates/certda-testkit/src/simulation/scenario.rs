@@ -73,6 +73,8 @@ pub(super) struct Scenario {
     pub has_epoch_changes: bool,
     /// The Byzantine validators hold every key of the old epochs.
     pub has_leaked_keys: bool,
+    /// They sign true states again with other timestamps and epochs, instead of forging heads.
+    pub has_forged_times: bool,
     pub has_retention_changes: bool,
 }
 
@@ -170,6 +172,7 @@ impl Scenario {
             has_delegations: false,
             has_epoch_changes: false,
             has_leaked_keys: false,
+            has_forged_times: false,
             has_retention_changes: false,
         }
     }

@@ -83,6 +83,7 @@ impl World {
         if EPOCH_CHANGE_SEEDS.contains(&(seed % FIRST_LONG_OUTAGE_SEED)) {
             (scenario.has_epoch_changes, scenario.has_revocations) = (true, seed % 4 == 3);
             scenario.has_leaked_keys = random.draw_chance(0.6);
+            scenario.has_forged_times = seed % 5 < 2;
             if seed % FIRST_LONG_OUTAGE_SEED >= FIRST_RETENTION_CHANGE_SEED {
                 scenario.has_retention_changes = true;
                 scenario.parameters.retention = Some(random.draw_duration(10_000..=60_000));

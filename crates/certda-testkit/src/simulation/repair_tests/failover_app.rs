@@ -16,6 +16,8 @@ pub(super) enum WriteFlow {
     OneCall,
     /// `OneCall` with a `fast_quorum` of `q`.
     FastQuorum,
+    /// `OneCall` with a `fast_quorum` of `n - 1`.
+    AllButOne,
     TwoCalls,
 }
 
@@ -64,13 +66,16 @@ impl FailoverApp {
         is_restricted: fn(&Request) -> bool,
     ) -> (Arc<Process>, StateRoot) {
         let recipients = to_indexes(recipients);
-        let (process, mut writer) = self.start_writer(host, move |validator, request| {
+        let (process, writer) = self.start_writer(host, move |validator, request| {
             !is_restricted(request) || recipients.contains(&validator)
         });
-        if let WriteFlow::FastQuorum = flow {
-            let quorum = self.world.scenario.thresholds.quorum();
-            writer = writer.with_fast_quorum(quorum).unwrap();
-        }
+        let thresholds = self.world.scenario.thresholds;
+        let fast_quorum = match flow {
+            WriteFlow::FastQuorum => thresholds.quorum(),
+            WriteFlow::AllButOne => thresholds.validator_count() - 1,
+            WriteFlow::OneCall | WriteFlow::TwoCalls => thresholds.validator_count(),
+        };
+        let writer = writer.with_fast_quorum(fast_quorum).unwrap();
         let state_root = StateRoot(self.world.random.draw_bytes());
         process.spawn(async move { drop(post_state(&writer, flow, state_root).await) });
         (process, state_root)
@@ -161,7 +166,7 @@ pub(super) async fn post_state(
 ) -> Result<u64, WriteError> {
     let block = create_block(state_root);
     let certificate = match flow {
-        WriteFlow::OneCall | WriteFlow::FastQuorum => {
+        WriteFlow::OneCall | WriteFlow::FastQuorum | WriteFlow::AllButOne => {
             writer.post_block(block, state_root, None).await?
         }
         WriteFlow::TwoCalls => {

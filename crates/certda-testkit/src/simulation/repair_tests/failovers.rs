@@ -3,7 +3,7 @@
 //! Each `known_issue_` test asserts that promise in a case that breaks it. See journal/bugs/.
 
 use super::super::process::Host;
-use super::failover_app::WriteFlow::{FastQuorum, OneCall, TwoCalls};
+use super::failover_app::WriteFlow::{AllButOne, FastQuorum, OneCall, TwoCalls};
 use super::failover_app::{FailoverApp, create_block, find_proposed_header, post_state};
 use super::*;
 use certda_client::WriteError;
@@ -180,6 +180,26 @@ async fn a_chain_waits_for_the_expired_block_of_a_locked_header() {
     assert_lost_header_is_finished(&app).await;
 }
 
+/// Validator 0 has locked the header whose blob expires, so its replacement needs the vote of the liar.
+#[tokio::test(start_paused = true)]
+async fn a_chain_waits_while_a_liar_withholds_its_vote_from_a_replacement() {
+    for behavior in [
+        ValidatorBehavior::InvalidVotes,
+        ValidatorBehavior::StaleHeads,
+    ] {
+        let (world, app) = start_app(4, &[(3, behavior)], RETENTION).await;
+        app.interrupt_post(app.primary, OneCall, &[0]).await;
+        world.block_links(&[0, 1, 2, 3], &[0, 1, 2, 3], EXPIRY_DURATION);
+        sleep(EXPIRY_DURATION).await;
+        let result = app.continue_chain(app.add_host()).await;
+        match behavior {
+            ValidatorBehavior::InvalidVotes => assert!(result.unwrap_err().is_retryable()),
+            _ => assert_eq!(result.unwrap(), 1),
+        }
+        finish_test(&world);
+    }
+}
+
 /// The header reaches nobody. Two validators keep its blob 200 s longer than the other three.
 #[tokio::test(start_paused = true)]
 async fn a_chain_continues_beside_the_last_fragments_of_an_expired_intent() {
@@ -330,8 +350,13 @@ async fn a_prepared_intent_is_dropped_beside_a_silent_validator() {
 /// The header may be signed: by validator 0, the silent one, and one that lies.
 #[tokio::test(start_paused = true)]
 async fn with_a_fast_quorum_a_takeover_beside_a_silent_validator_needs_the_bytes() {
-    let (world, app) = start_app(4, &[(3, ValidatorBehavior::Silent)], None).await;
+    let (_, app) = start_app(4, &[(3, ValidatorBehavior::Silent)], None).await;
     let state_root = app.interrupt_prepare(app.primary, FastQuorum, &[0]).await;
+    assert_takeover_needs_bytes(&app, state_root).await;
+}
+
+/// The block with `state_root` has a prepared intent at sequence 1.
+async fn assert_takeover_needs_bytes(app: &FailoverApp, state_root: StateRoot) {
     let standby = app.add_host();
     let result = app.continue_chain(standby).await;
     assert!(
@@ -343,7 +368,23 @@ async fn with_a_fast_quorum_a_takeover_beside_a_silent_validator_needs_the_bytes
     post.await.unwrap();
     process.kill();
     assert_eq!(app.continue_chain(standby).await.unwrap(), 2);
-    finish_test(&world);
+    finish_test(&app.world);
+}
+
+/// `n = 7`. Validator 2 may have answered the `Prepare` before its loss, so it keeps the adopted intent.
+#[tokio::test(start_paused = true)]
+async fn with_a_fast_quorum_a_validator_that_adopted_the_intent_counts_as_silent() {
+    for (flow, is_replaced) in [(AllButOne, false), (OneCall, true), (AllButOne, true)] {
+        let (world, app) = start_app(7, &[(6, ValidatorBehavior::Silent)], None).await;
+        let state_root = app.interrupt_prepare(app.primary, flow, &[0, 1]).await;
+        if is_replaced {
+            replace_disk(&world, ValidatorIndex(2)).await;
+        }
+        match (flow, is_replaced) {
+            (AllButOne, true) => assert_takeover_needs_bytes(&app, state_root).await,
+            _ => assert_prepared_intent_is_dropped(&app).await,
+        }
+    }
 }
 
 /// The writer asks for the promises again every 2.97 s, so their answers are in flight at its timeout of 6 s.

@@ -4,6 +4,7 @@ use super::epoch_changes::*;
 use super::*;
 use crate::simulation::cluster::Loss;
 use crate::simulation::epochs::SeatEvent;
+use crate::simulation::view_check::ViewChecker;
 use certda_core::{Certificate, Credential, Epoch, Principal, Subject};
 use certda_net::CallError;
 
@@ -242,6 +243,22 @@ async fn the_holder_of_an_old_head_votes_for_its_ancestors() {
     hide_chain(&app, 4, &[V0, V2]).await;
     make_epoch_old(&world).await;
     wait_for_heads(&app, 4).await;
+    finish_test(&world);
+}
+
+/// The certificate ends the lock of `V1`, and the reader does not reach `V0`, which has the other.
+#[tokio::test(start_paused = true)]
+async fn a_view_reports_an_unconfirmed_head_as_its_highest_locked_sequence() {
+    let world = start_with_liar(ValidatorBehavior::StaleHeads, false).await;
+    let app = create_app(&world);
+    let chain = app.create_chain(None, 1, 1.0);
+    let certificate = app.propose_chain(&chain, &[V0, V1]).await.remove(0);
+    app.submit_certificate(&certificate.unwrap(), &[V1]).await;
+    make_epoch_old(&world).await;
+    let client = world.create_client(&app.process, Some(BTreeSet::from([V1, V2, LIAR])));
+    let view_checker = ViewChecker::new(&world, client);
+    view_checker.check_view(&chain[0].header).await;
+    assert_eq!(world.get_event_count("read/unconfirmed_head"), 1);
     finish_test(&world);
 }
 
