@@ -136,6 +136,8 @@ validator. The [glossary](../docs/glossary.md) has the present terms. T1, T2 and
 | File | Subject |
 |---|---|
 | [simulation.md](simulation.md) | The deterministic simulation |
+| [simulation-checks.md](simulation-checks.md) | Its scenarios and checks in detail, and the seeds that once failed |
+| [simulation-release-0.3.md](simulation-release-0.3.md) | The seeds, model checks and mutations for release 0.3.0 |
 | [simulation-restart-seeds.md](simulation-restart-seeds.md) | A lock without its grant, and a vote that a wipe erased |
 | [simulation-rare-failures.md](simulation-rare-failures.md) | Rare failures of the simulation |
 | [simulation-100000-seeds.md](simulation-100000-seeds.md) | What 100,000 seeds found |
@@ -177,6 +179,7 @@ Each file records why a test was removed or changed, and what covers its scenari
 | [removed-tests/rebuild.md](removed-tests/rebuild.md) | Tests that the rebuild changed |
 | [removed-tests/request-path.md](removed-tests/request-path.md) | Tests removed with the commit interval and the signing queue |
 | [removed-tests/review.md](removed-tests/review.md) | Independent review of the removed and changed tests |
+| [removed-tests/simulation.md](removed-tests/simulation.md) | Simulation checks that changed for release 0.3.0 |
 | [removed-tests/store.md](removed-tests/store.md) | Tests removed from the stored formats |
 | [removed-tests/testkit.md](removed-tests/testkit.md) | Removed and changed tests: the test kit |
 | [removed-tests/typescript-client.md](removed-tests/typescript-client.md) | Changed tests: TypeScript client |

@@ -36,7 +36,7 @@ The differences have had [one independent review](epoch-review.md), and the mode
 - `tokio::sync::watch` wakes its receivers in a random order, so seeds with an epoch change did not replay. `OrderedWatch` replaced it there.
 - A writer took the refusal of an old head in its mark for a permanent error. The validator now answers `CatchingUp`.
 - A reader needed `f + 1` equal certificates of an invalid encoding, but correct validators hold different proofs.
-- Of seeds 300,000 to 301,999, two failed `P4_no_progress`: 300564 and 301995. In both a liar blocks a header that few validators hold, as in cases that the fault model lists without an epoch change. Neither was examined further. Seeds 450,000 to 451,999, which add delegations, passed.
+- Of seeds 300,000 to 301,999, two failed `P4_no_progress`: 300564 and 301995. In both a liar blocks a header that few validators hold, as in cases that the fault model lists without an epoch change. Both were [examined later](simulation-release-0.3.md#failures). Seeds 450,000 to 451,999, which add delegations, passed.
 - A state that was completed over an old proof of an invalid encoding stayed in the missing lists for good: a batched fetch reports no old certificate, so no repairer renewed the proof. A repairer now uses its own.
 - Seed 460217: one correct validator had five states of a replaced key, whose head had become old. Another had voted for them, and a liar was silent. The holder claimed only its head, so the first of the five
   had one claim, and the third correct validator never voted in its completion. A stored certificate is now a claim, like a head: a quorum has voted at its timestamp. That change has had [one review](independent-reviews.md#review-of-the-last-changes-before-030).

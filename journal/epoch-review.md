@@ -28,4 +28,4 @@ It found no way to move a head to a false header, and none to lose certified dat
 |---|---|
 | [rebuild.md](removed-tests/rebuild.md) | As strict as before, or stricter |
 | [typescript-client.md](removed-tests/typescript-client.md) | The same inputs are still rejected. Some patterns are shorter, and the one for a missing unit no longer requires the name `vote_window` |
-| [epoch-changes.md](removed-tests/epoch-changes.md) | The ledger is right, and the stranded head is a stated wait. `stale_view` is weaker than it must be: from epoch 2 on it accepts `highest_locked_sequence` in every view, also where no head is unconfirmed. Reads of heads and states are checked as before |
+| [epoch-changes.md](removed-tests/epoch-changes.md) | The ledger is right, and the stranded head is a stated wait. `stale_view` is weaker than it must be: from epoch 2 on it accepts `highest_locked_sequence` in every view, also where no head is unconfirmed. Reads of heads and states are checked as before. It has since been [tightened](removed-tests/simulation.md) |

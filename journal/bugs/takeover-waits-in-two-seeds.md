@@ -1,7 +1,7 @@
-# Two seeds in which a takeover waits (one is open)
+# Two seeds in which a takeover waits
 
 **Found by** 3,250 ordinary seeds and 3,000 with revocations, on `2e9bfa5`. Both fail `P4_no_progress`, with 7 validators and a lowered `fast_quorum`. Neither loses data or gives a wrong answer.
-Later changes of timing gave both seeds other runs, which pass, so they reproduce only on that commit and the first has no test yet.
+Later changes of timing gave both seeds other runs, which pass, so they reproduce only on that commit. The first is now [explained and tested](../simulation-release-0.3.md#the-adopted-intent), and the fault model lists it.
 
 | Seed | What the log shows |
 |---|---|
