@@ -131,6 +131,25 @@ async fn a_post_that_outlasts_two_other_marks_is_preempted_on_any_clock() {
     assert_matches!(result, Err(WriteError::Preempted));
 }
 
+/// Without `synchronize`, the post is still prompt. One mark is dated after its arrival, or two in the future.
+#[tokio::test(start_paused = true)]
+async fn a_prompt_post_is_preempted_by_the_takeovers_of_later_posts() {
+    for (skew_ms, next_sequence) in [(0, 2), (4000, 5)] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster).await;
+        let other_writer = open_skewed_writer(&cluster, skew_ms);
+        let started_at = tokio::time::Instant::now();
+        let post = writer.begin_post(next_sequence);
+        for (sequence, own) in (1..next_sequence).zip([&other_writer, &writer].iter().cycle()) {
+            sleep(Duration::from_millis(100)).await;
+            (own.post_block(create_block(0), ROOT, Some(sequence)).await).unwrap();
+        }
+        let result = post.post_block(create_block(1), ROOT).await;
+        assert_matches!(result, Err(WriteError::Preempted), "skew_ms {skew_ms}");
+        assert!(started_at.elapsed() < SYNCHRONIZE_DELAY);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_failover_between_different_clocks_fails_no_post() {
     for skew_ms in [-4000, 0, 4000] {
