@@ -185,3 +185,38 @@ withholds from its peers, and a correct validator with a lower lock then refuses
 | Retention, `5ebe817`: `a_longer_retention_keeps_*` lost a post before the change | Its assertions are the same, and no certificate advances the expiry clock before the change any more |
 | [following-epochs.md](removed-tests/following-epochs.md), the unused rules | The four tests covered only deleted functions |
 | [known-issues.md](removed-tests/known-issues.md), the wait in `synchronize` | As strict. Each step keeps its time relative to the round, and the former known issue now requires `Preempted` |
+
+## Test of the wait in `synchronize` and the other last changes
+
+A model that wrote none of the code read every product change from `ad29ba7` to `05cf961` for its likeliest failure. It found one wrong answer, one needless refusal and two weakened tests, and no lost data.
+
+| Change | Suspected failure | Result |
+|---|---|---|
+| `893b23a`: `synchronize` waits, and numbers its round ahead | A post takes a sequence that was reported as free | **It did,** if its own round was numbered ahead and delivered late. [Fixed](bugs/waiting-write-outlives-synchronize.md) in `93501d1`. It was found only in virtual time |
+| | A post fails although no other writer runs | **It does,** if a new writer follows a `synchronize` and its first answer takes 1 s. With four validators paused for 1.5 s, `certda post` exited with 3, and on `ad29ba7` with 0. It is a known issue: from that refusal the writer cannot tell an earlier `synchronize` from a later one |
+| | The nonce of a round of 0.2.0 is read as a lead | By reading, no. Only a mark's round is dated, and 0.2.0 had no marks. The validators' one use of a number as a time is limited by their own clock and by the time of the upgrade |
+| `143dfcd`, `8568d43`, `5770f7d`: refusals behind a preempted post and after a revocation, and evictions | A block is dropped or doubled, or a final error is false | None in the runs below. A write that was in flight at its revocation may be certified, as documented |
+| `121163f`: a taken port | A cycle of moves hangs, or loses a write | All four validators took each other's ports three times. None of 520 concurrent posts failed, and each was read back |
+| `daacddb`: maintenance without expiry | Another step of the pass deletes | By reading, no. The change has no test of its own for a pass that a backlog starts |
+| `b1c339e`: later key tables | A signature is accepted unverified | By reading, no. Only the time of a table's build changed |
+| `cfb315c`, `1bdbd8e`, `c268c58`, `7f7575c`, `febdccf`, `85d9953`, `a64b3b6`, `05cf961` | | Only read, without a find |
+
+**On processes.** Eight apps wrote through two gateways whose clocks were 8 s apart, to four validators. They abandoned windows of slow uploads, synchronized on one gateway or both, and repeated requests on either.
+One or two validators were killed or paused every few seconds, two apps were revoked and granted again, and idle clients competed for each gateway's 64 connections.
+The record was compared with the final chains for lost, doubled and foreign blocks, false final errors, broken preconditions, taken free sequences and writes after a revocation.
+A run before the fix had 1,173 posts and 28 revocations, and one after it 1,823 and 39. Neither had a violation. No validator was Byzantine or lost its disk, and no link was cut.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| The five [moved steps](removed-tests/known-issues.md#when-synchronize-began-to-wait-1-s), and the former known issue | As strict. `a_synchronize_beside_a_post_*` and `one_slow_quorum_*` still fail if their rules are removed. The others were read |
+| `a_post_that_outlasts_two_other_marks_*` and the first case of `a_post_from_before_another_writers_synchronize_*`, both unchanged | **Weaker, and without a record.** The wait makes their posts old, so either rule for a prompt post could be removed with no failure in `preconditions.rs`. `a_prompt_post_is_preempted_by_the_takeovers_of_later_posts` now fails for each |
+| The four unit tests of [unused rules](removed-tests/following-epochs.md) | Nothing else called those functions, and the named tests of the reader exist |
+| `known_issue_leaked_keys_forge_the_epoch_of_a_state` | Stricter: it passes, and compares the whole certificate |
+| The liars in both `leaked_keys.rs`, and the wire vector of `Confirmations` | Adapted to the new answer, with the same assertions. The simulation's liar now claims one old epoch, where it confirmed any |
+| Two tests that expect `phase` for `round`, the moved test of a lookup, the app id in `only_an_app_that_signs_often_*`, and helpers that were split or made public | As strict |
+| The promise check's `check_readiness` | It newly excuses a validator that leaves `ready` for a longer retention, for at most the recovery limit. Earlier schedules had no such amendment, so nothing that failed now passes |
+| Its expiry by epoch, its approvals, and its excuse for a preempted `synchronize` | As strict, stricter, and as strict, since the excuse subtracts the wait |
+| Its contested `synchronize` | The blocks now start up to 200 ms before the round. Before, the call followed them by as much, so the race is the same |
+| `.ci/run` | Every stage still runs, and any failure fails it |
