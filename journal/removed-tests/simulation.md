@@ -1,6 +1,6 @@
 # Simulation checks that changed for release 0.3.0
 
-No test was removed. [The runs](../simulation-release-0.3.md) have the seeds. The three weaker checks have had no independent review.
+No test was removed. [The runs](../simulation-release-0.3.md) have the seeds. An [independent review](../independent-reviews.md#changed-tests-1) has a verdict on each.
 
 | Check | Change | Why |
 |---|---|---|
