@@ -39,7 +39,7 @@ where
 {
     let mut attempt = Attempt::new(timeout, FIRST_STRAGGLER_TIMEOUT);
     let mut backoff = FIRST_BACKOFF;
-    let mut was_pending = false;
+    let (mut was_pending, mut was_last_pending) = (false, false);
     loop {
         let started_at = Instant::now();
         let result = read(attempt).await;
@@ -56,8 +56,13 @@ where
         // An attempt that the deadline cuts short would replace this result with a less specific one.
         let expected_duration = (now - started_at).min(MAX_BACKOFF) + FIRST_BACKOFF;
         if now + backoff + expected_duration >= attempt.deadline {
-            return result;
+            // One failed attempt, as at the end of an epoch, shows no outage.
+            return match was_last_pending {
+                true => Err(ReadError::Pending),
+                false => result,
+            };
         }
+        was_last_pending = matches!(result, Err(ReadError::Pending));
         if now - started_at >= attempt.straggler_timeout {
             attempt.straggler_timeout *= 2;
         }

@@ -583,3 +583,23 @@ async fn a_stream_continues_across_a_change_and_takes_an_old_head_only_from_f_pl
         assert_eq!(collect_states().await, [genuine]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_change_just_before_the_timeout_leaves_a_pending_head_pending() {
+    for remaining_ms in (100..=600).step_by(100) {
+        let epochs = Epochs::new(None);
+        let (network, reader) = (&epochs.network, epochs.create_reader());
+        let key = network.add_app();
+        let (blob_id, _) = network.store_blob(key.app_id(), 100);
+        network.lock_header(0..10, &key, network.create_header(key.app_id(), blob_id));
+        // It keeps each attempt open.
+        network.set_behavior(9..10, Behavior::Silent);
+        let change = async {
+            sleep(reader.client().timeout - Duration::from_millis(remaining_ms)).await;
+            let later = epochs.advance_epochs(1);
+            reader.client().network.publish_network(later).unwrap();
+        };
+        let (result, ()) = join(reader.get_head(key.app_id()), change).await;
+        assert_matches!(result, Err(ReadError::Pending), "{remaining_ms} ms");
+    }
+}
