@@ -33,6 +33,8 @@ impl World {
     /// Called when a request leaves `sender`.
     pub fn observe_request(&self, sender: Host, receiver: ValidatorIndex, request: &Request) {
         let is_own_request = sender == receiver.to_usize() && self.scenario.is_honest(receiver);
+        let is_from_honest_validator =
+            (self.scenario.list_honest().iter()).any(|index| index.to_usize() == sender);
         match request {
             Request::Propose(proposal) | Request::StoreBlob(proposal) => {
                 self.proposals.lock().add_signature(&proposal.body);
@@ -48,6 +50,18 @@ impl World {
             }
             Request::Prepare { intent, .. } | Request::ConfirmIntent(intent) => {
                 self.proposals.lock().add_intent(self.network.id(), intent);
+            }
+            // Its sender has logged its own vote for the proof, even if no honest validator receives this.
+            Request::ProposeInvalidEncoding {
+                header,
+                proof_blob_id,
+                timestamp,
+            } if is_from_honest_validator => {
+                self.proposals.lock().add_proof_request(ProofRequest {
+                    invalid_blob_id: self.network.codec().compute_blob_id(header),
+                    proof_blob_id: *proof_blob_id,
+                    timestamp: *timestamp,
+                });
             }
             // A validator sends each of these to itself too, so this counts rounds.
             Request::Complete(completion) if is_own_request => match completion.receipts {
