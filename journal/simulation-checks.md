@@ -93,4 +93,4 @@ Any change of timing gives a seed other faults, so each bug that a seed has foun
 | 1000540 | `a_timeout_names_the_missing_block_while_promises_are_requested_again` |
 | 28502 | `a_chain_continues_if_a_liar_promises_and_does_not_vote` |
 | 10469, 14484, 301995 | `with_a_fast_quorum_a_validator_that_adopted_the_intent_counts_as_silent` |
-| 300564 | `a_chain_waits_while_a_liar_withholds_its_vote_from_a_replacement` |
+| 300564, 530313, 1001711 | `a_chain_waits_while_a_liar_withholds_its_vote_from_a_replacement` |
