@@ -18,7 +18,7 @@ The check never had two running gateways for one app, a revocation or a range pr
 
 ## Runs
 
-Other jobs saturated the machine in both. [The manual](../docs/promise-check.md#result) has the counts.
+Other jobs saturated the machine in both. They certified 97,294 and 555,000 blocks, with no lost write and no wrong answer.
 
 **100 validators, `fec632c`**, with the test kit of `b70fa5f`, which lacks one later fix of the writer. The load average was 94 to 467, and other jobs took 10 cores on average.
 
