@@ -49,7 +49,7 @@ validator. The [glossary](../docs/glossary.md) has the present terms. T1, T2 and
 | File | Subject |
 |---|---|
 | [where-the-time-goes.md](where-the-time-goes.md) | The phases of a write on 100 machines, and the loads that break it |
-| [release-measurements.md](release-measurements.md) | Every run behind the performance page, on separate machines |
+| [release-measurements.md](release-measurements.md) | Every run behind the performance page, on separate machines and on one |
 | [write-path.md](write-path.md) | The write path on one machine |
 | [request-path.md](request-path.md) | A validator's CPU for a block: batches that adapt to the load, the allocator, shards, and the remaining profile |
 | [last-tuning.md](last-tuning.md) | Key tables that were all built in one second, shared lookups, the backoff after an overload, LTO, and the remaining profile |

@@ -1,6 +1,6 @@
-# The release on separate machines
+# The release on separate machines and on one
 
-Questions that one machine cannot answer, since its 100 validators share their cores and its queues are never in a network:
+The [last section](#on-one-machine) has the runs on one machine. The others answer questions that one machine cannot answer, since its 100 validators share their cores and its queues are never in a network:
 
 1. How does the present write compare with the released `3396b40` on the same 100 machines, in both flows, and where does its time go?
 2. What do 33 killed, paused, lying or refilling validators cost, and what do a burst, uneven traffic, reads, floods and a change of the epoch?
@@ -187,3 +187,112 @@ One app posts 100 blocks of 16 KiB a second through the SDK for 20 s, over a rou
 | `post_block`, one validator killed at second 5 | 483 | 632 | 0 of 2,000 | 1,109 | 1.5 | 0.0 |
 
 The medians are two and three round trips, and about 30 ms. The first second and a few others are 100 to 200 ms slower, which decides the p99 and was not examined.
+
+## On one machine
+
+100 validators and the apps share 32 virtual AMD EPYC cores, and the data is in memory unless a row says otherwise. Each run has a new network with a retention of 40 s, as `scripts/bench-local` makes it.
+A fresh virtual machine is slow on the first use of each page, so 24 to 60 GB were written to `/dev/shm` and deleted before the first run, for both commits alike. Every run is listed, in its order.
+CPU time is divided by the certified blocks, so it includes the work for failed writes. No read-back returned wrong bytes.
+The local networks of `3396b40` set a commit interval of 32 ms at this size, which explains most of its median where it is not saturated.
+
+### Against release 0.2.0, without IFMA
+
+`3396b40` and `7f9ce8a0` ran in turn. The first row lasts 45 s with a timeout of 10 s, and the others 12 s with one of 5 s. The faults begin at second 4. No read-back failed.
+Other tenants kept the cores waiting for 67, 98 and 252 s in the three series of `3396b40`, and for 209, 81 and 110 s in those of `7f9ce8a0`, of about 5,400 core-seconds each.
+
+| Run | Failed | p50, ms | p99, ms | Validator CPU, us a block | Writer CPU, ms a block |
+|---|---|---|---|---|---|
+| `3396b40`, `post_block` | 5,111, 6,218, 199 of 13,500 | 7,274, 9,372, 200 | Timeout in all | 1,692, 1,982, 1,021 | 28.1, 31.3, 21.5 |
+| `7f9ce8a0` | 0, 0, 0 | 39, 40, 40 | 55, 56, 65 | 583, 599, 580 | 14.7, 15.4, 15.0 |
+| `3396b40`, two calls | 1,119, 1,110, 3,062 of 3,600 | 4,276, 4,342, timeout | Timeout in all | 1,684, 1,760, 8,007 | 31.2, 32.7, 124.5 |
+| `7f9ce8a0` | 0, 0, 0 | 53, 64, 71 | 97, 119, 145 | 666, 710, 722 | 18.3, 20.2, 20.5 |
+| `3396b40`, `--zipf` | 274, 394, 453 of 3,601 | 543, 777, 857 | Timeout in all | 1,049, 1,115, 1,117 | 22.1, 23.7, 23.3 |
+| `7f9ce8a0` | 0, 0, 0 | 45, 42, 43 | 257, 220, 258 | 581, 612, 599 | 15.7, 15.3, 15.1 |
+| `3396b40`, 33 killed | 0, 0, 0 of 3,600 | 673, 938, 750 | 1,770, 2,075, 1,951 | 965, 1,012, 1,000 | 22.8, 23.9, 23.7 |
+| `7f9ce8a0` | 0, 0, 0 | 52, 53, 46 | 145, 111, 105 | 659, 695, 673 | 17.5, 17.8, 16.5 |
+| `3396b40`, 33 paused | 0, 0, 0 of 3,600 | 384, 298, 495 | 1,116, 1,084, 1,103 | 942, 946, 997 | 22.5, 22.1, 22.5 |
+| `7f9ce8a0` | 0, 0, 0 | 57, 34, 46 | 118, 77, 107 | 654, 661, 691 | 18.1, 14.6, 16.7 |
+
+In the unit of T6, the medians are 730 us against 1,973 (0.37), and 912 against 2,087 for two calls (0.44). `3396b40` is saturated, so these ratios include its wasted work: against its best run, one call has 0.59.
+In the runs of 45 s, which include the validators' comparisons after their start, peer traffic is 3.5 to 3.8% of the payload, or 1.2% of the ingest. In the shorter ones it is at most 0.1% of the payload.
+
+### Longer runs, faults and more load, without IFMA
+
+The build is `4decd26b`, on another virtual machine. No read-back failed. The timeout is 10 s in the first three rows and in the outages, and otherwise 5 s. Faults begin at second 5. Shared connections are `--shared-connections --processes 8`.
+
+| Run | Failed | p50, ms | p99, ms | Slowest, ms | Validator CPU, us a block | Writer CPU, ms a block | Memory, MiB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Nominal, 600 s | 1,834 of 180,000 | 33 | Timeout | | 568 | 15.1 | 108 |
+| Two calls, 90 s | 0 of 27,000 | 46 | 69 | 166 | 627 | 17.7 | 104 |
+| Nominal on the disk, 30 s | 401 of 9,000 | 69 | Timeout | | 604 | 18.0 | 144 |
+| 450 apps, 15 s | 0 of 6,750 | 49 | 115 | 211 | 436 | 14.1 | 85 |
+| 450, shared | 0 of 6,750 | 40 | 224 | 360 | 426 | 10.0 | 79 |
+| 600 | 0 of 9,000 | 186 | 774 | 1,079 | 400 | 14.1 | 123 |
+| 600, shared | 0 of 9,000 | 60 | 238 | 415 | 347 | 8.9 | 91 |
+| 750 | 3,274 of 11,250 | 2,275 | Timeout | | 496 | 16.6 | 136 |
+| 750, shared | 0 of 11,250 | 319 | 1,204 | 2,331 | 335 | 7.9 | 113 |
+| 450, two calls | 446 of 6,750 | 1,339 | Timeout | | 652 | 18.9 | 138 |
+| 450, two calls, shared | 0 of 6,750 | 88 | 309 | 532 | 509 | 11.4 | 83 |
+| `OUTAGE=4`, 22 s | 341 of 6,600 | 137 | Timeout | | 588 | 17.5 | 135 |
+| The same | 339 of 6,600 | 47 | Timeout | | 561 | 16.7 | 124 |
+| `AMENDMENT='replace 99'`, 18 s | 0 of 5,400 | 40 | 150 | 254 | 609 | 15.3 | 108 |
+| The same | 0 of 5,400 | 40 | 178 | 333 | 615 | 15.5 | 109 |
+| `FAULT=mixed`, 15 s | 0 of 4,500 | 51 | 257 | 358 | 739 | 17.4 | 158 |
+| 4 validators, 60 apps, 6 s | 0 of 360 | 7 | 31 | 33 | 1,968 | 7.5 | 45 |
+| 25 validators | 0 of 360 | 9 | 33 | 33 | 1,403 | 11.0 | 34 |
+| 100 validators | 0 of 360 | 16 | 43 | 44 | 1,277 | 20.1 | 35 |
+| 250 validators | 0 of 360 | 33 | 89 | 123 | 1,181 | 37.2 | 44 |
+| Blocks of 0 B, 6 s | 0 of 1,800 | 34 | 66 | 80 | 684 | 12.8 | 61 |
+| Blocks of 1 KiB | 0 of 1,800 | 30 | 53 | 78 | 616 | 12.9 | 59 |
+| 4 apps post 64 MiB every 4 s, 12 s, timeout 20 s | 0 of 12 | 326 | 391 | 391 | 14,489 | 564 | 52 |
+
+- **The run of 10 minutes missed its target: 1% of its writes failed.** Other tenants kept the cores waiting for 1,274 s during it, or 2.1 cores on average, against 0.01 to 0.5 cores during the other runs.
+  Seconds 20 to 53, most of 64 to 81, and several from 208 on had a p99 above 120 ms. The output kept only the first 60 such seconds, and not the times of the waits. So the host is a likely cause, and not a proven one. The run was not repeated.
+- **The disk** wrote 2 GB at 2.6 GB/s before the run. From second 1 to 15 each second's p99 was 48 to 130 ms. Then, after about 8 GB, it rose each second, and reached the timeout at second 23.
+  Earlier commits stalled at the same point. The disk's own rate at that time was not measured.
+- **After an outage of 4 s,** writes were late for 12 and 10 s, the pause included. The failed ones were scheduled in seconds 6 to 10.
+- **Stored bytes** for each byte of a block of 512 KiB are 2.01, 2.86, 3.26 and 3.78 with 4, 25, 100 and 250 validators. With 100 and blocks of 64 MiB they are 2.95.
+
+**Overload.** 300 apps with their own connections offer more than the capacity, and 30 further apps post a block a second until 20 s after the end. The peak is the best rate in the table above: 303 MB/s for one call, and 204 for two.
+
+| Offered | Certified | Worst second, blocks | The other apps |
+|---|---|--:|---|
+| `--rate 4` for 60 s, twice the peak | 28,272 of 72,000: 241 MB/s, or 80% of the peak | 284 | 731 of 2,400 failed, the last 6 s after the end. Their p99 was 26 ms from 9 s after it |
+| Two calls at `--rate 7` for 25 s, five times the peak | 7,146 of 52,500: 128 MB/s, or 63% | 118 | 773 of 1,350 failed, the last 10 s after the end. Their p99 was 31 ms from 11 s after it |
+
+**Replay,** by `scripts/bench-streams replay DIR --seconds 8`. The output of the first run on one core with 1 KiB was lost.
+
+| Blocks | Cores | Command line | HTTP |
+|---|--:|---|---|
+| 1,600 of 512 KiB, MB/s | 1 | 319, 329, 326 | 260, 273, 277 |
+| | 8 | 1,116, 1,198, 1,149 | 872, 978, 969 |
+| 4,800 of 1 KiB, blocks a second | 1 | 4,360, 4,240 | 4,565, 4,578 |
+| | 8 | 7,656, 8,955, 9,543 | 15,088, 16,642, 18,549 |
+
+### Against release 0.2.0, with IFMA
+
+`3396b40` and `12bf24a6` ran in turn on a third machine, for 20 s with a timeout of 5 s. Its load average was 0.9 before the first run, and at most 0.9 cores were busy between the runs. No write or read-back failed.
+
+| Run | p50, ms | p99, ms | Validator CPU, us a block | Writer CPU, ms a block |
+|---|---|---|---|---|
+| `3396b40`, `post_block` | 92, 91, 87 | 136, 110, 111 | 527, 520, 476 | 20.5, 21.2, 19.1 |
+| `12bf24a6` | 13, 14, 27 | 36, 37, 68 | 540, 525, 480 | 10.3, 10.3, 11.7 |
+| `3396b40`, two calls | 95, 94, 94 | 117, 143, 131 | 541, 534, 530 | 21.6, 21.0, 20.9 |
+| `12bf24a6` | 38, 34, 27 | 55, 55, 52 | 548, 531, 514 | 13.2, 12.4, 11.4 |
+
+In the unit of T6, the medians are 628 us against 732 (0.86), and 655 against 744 for two calls (0.88). A validator's CPU time did not fall: it waits for fuller batches only once the cores are busy.
+
+The same build then ran the following on that machine, with 100 validators.
+
+| Measurement | Runs |
+|---|---|
+| A write through the other gateway, 50 ms after the last one: p50 / p99, ms | 27 / 50, 41 / 81, 27 / 44 |
+| Through the same gateway | 11 / 24, 16 / 34, 11 / 16 |
+| 10,000 followers of 300 apps, for 8 s | Lag 12 / 37 ms; writes 10 / 25 ms, against 10 / 31 alone; 0.025 cores while idle |
+| 10,000 followers of one app | Lag 42 / 106 ms; writes 20 / 44 ms; 0.023 cores while idle |
+| TypeScript: `parseNetwork`, as the first call, ms | 195, 210, 147 |
+| One certificate, median, ms | 2.1, 2.0, 2.0 |
+| A certificate in a batch, ms | 0.21, 0.20, 0.19 |
+| Replay of 5,000 blocks of 1 KiB, blocks a second | 2,945, 3,175, 3,055 |
+
+**Not measured on one machine:** 10 minutes with IFMA or with two calls; more than 300 apps with IFMA; overload through a gateway or at 10 times the capacity; rebuilds; 30,000 apps.

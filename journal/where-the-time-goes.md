@@ -16,7 +16,7 @@ With shared ones, 3,000 apps get 1,250 MB/s. The [probe before each upload](sepa
 
 The full size: 100 validators on separate virtual machines of 2 cores, and 300 apps on 15 machines of 8 cores, each app posting 512 KiB a second.
 Each load host also reads back 10 blocks a second. All are AMD EPYC with IFMA. Syncs, TLS and signature checks are on. The network is a tunnel on the same cores,
-with an MTU of 60,000 bytes. The timeout is 5 s. [performance.md](../docs/performance.md#where-the-time-goes) has the commands.
+with an MTU of 60,000 bytes. The timeout is 5 s. [performance.md](../docs/performance.md#commands) has the commands.
 
 | Build | What it is |
 |---|---|
