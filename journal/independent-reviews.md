@@ -224,3 +224,4 @@ A run before the fix had 1,173 posts and 28 revocations, and one after it 1,823 
 | Its `P3_false_promise` | Weaker, and rightly: it omits only later epochs' votes, and only for a seat's previous process |
 | Its `P1_unavailable` | **Weaker than necessary.** It asks all honest validators whenever the votes allow two old certificates, even if the k selected ones hold equal copies. Blobs are still read from k, so P1 itself is checked as before |
 | Its `stale_view` and `forged_times` | Stricter, and new. Seeds with forged times no longer forge heads. All five simulation verdicts come from reading |
+| The simulation's `unauthorized_completion`, by a later review | Weaker, and rightly. It counts a proof only if an honest validator has asked for votes on it, and an app has proposed the invalid blob, so liars alone still authorize nothing. Only read |

@@ -1,6 +1,6 @@
 # Simulation checks that changed for release 0.3.0
 
-No test was removed. [The runs](../simulation-release-0.3.md) have the seeds. An [independent review](../independent-reviews.md#changed-tests-1) has a verdict on each, except the later change of `unauthorized_completion`.
+No test was removed. [The runs](../simulation-release-0.3.md) have the seeds. An [independent review](../independent-reviews.md) has a verdict on each, except the later change of `unauthorized_completion`.
 
 | Check | Change | Why |
 |---|---|---|
