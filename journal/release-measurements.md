@@ -247,7 +247,9 @@ The build is `4decd26b`, on another virtual machine. No read-back failed. The ti
 | 4 apps post 64 MiB every 4 s, 12 s, timeout 20 s | 0 of 12 | 326 | 391 | 391 | 14,489 | 564 | 52 |
 
 - **The run of 10 minutes missed its target: 1% of its writes failed.** Other tenants kept the cores waiting for 1,274 s during it, or 2.1 cores on average, against 0.01 to 0.5 cores during the other runs.
-  Seconds 20 to 53, most of 64 to 81, and several from 208 on had a p99 above 120 ms. The output kept only the first 60 such seconds, and not the times of the waits. So the host is a likely cause, and not a proven one. The run was not repeated.
+  Seconds 20 to 53, most of 64 to 81, and several from 208 on had a p99 above 120 ms. The output kept only the first 60 such seconds, and not the times of the waits. So the host is a likely cause, and not a proven one.
+  **One repetition,** of `52fa43ac` without IFMA on another such machine, met the target: none of 180,000 failed, p50 33 ms, p99 46 ms, slowest 115 ms, and 6,000 correct read-backs.
+  Other tenants kept its cores waiting for 28 s in all. A block cost a validator 561 us and its writer 14.1 ms, as before, and the worst second's p99 was 107 ms.
 - **The disk** wrote 2 GB at 2.6 GB/s before the run. From second 1 to 15 each second's p99 was 48 to 130 ms. Then, after about 8 GB, it rose each second, and reached the timeout at second 23.
   Earlier commits stalled at the same point. The disk's own rate at that time was not measured.
 - **After an outage of 4 s,** writes were late for 12 and 10 s, the pause included. The failed ones were scheduled in seconds 6 to 10.
