@@ -36,10 +36,24 @@ impl KeyFiles {
         FileError::new(&self.path, cause)
     }
 
-    fn replace_key_file(&self) -> std::io::Result<()> {
-        std::fs::rename(&self.next_path, &self.path)?;
-        let path = std::path::absolute(&self.path)?;
-        File::open(path.parent().unwrap_or(&path))?.sync_all()
+    /// The file that holds the previous key. A rename onto a symbolic link would leave that key at its target.
+    fn resolve_key_path(&self) -> PathBuf {
+        (self.path.canonicalize()).unwrap_or_else(|_| self.path.clone())
+    }
+
+    fn replace_key_file(&self, target: &Path) -> std::io::Result<()> {
+        let has_two_links = self.path.is_symlink() && self.next_path.is_symlink();
+        // A relative link would not survive the move to another directory.
+        let source = match has_two_links {
+            true => self.next_path.canonicalize()?,
+            false => self.next_path.clone(),
+        };
+        std::fs::rename(source, target)?;
+        File::open(target.parent().unwrap_or(target))?.sync_all()?;
+        match has_two_links {
+            true => std::fs::remove_file(&self.next_path),
+            false => Ok(()),
+        }
     }
 }
 
@@ -50,12 +64,42 @@ impl NextKeySource for KeyFiles {
     }
 
     fn erase_previous_keys(&self) {
-        let (path, next_path) = (self.path.display(), self.next_path.display());
-        match self.replace_key_file() {
+        let target = self.resolve_key_path();
+        let (path, next_path) = (target.display(), self.next_path.display());
+        match self.replace_key_file(&target) {
             Ok(()) => tracing::info!(%path, "the key file now holds the new key"),
             Err(error) => {
                 tracing::warn!(%error, "cannot erase the previous key; move {next_path} to {path}");
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+    use std::os::unix::fs::symlink;
+
+    #[test]
+    fn a_rotation_replaces_the_target_of_a_linked_key_file() {
+        for is_next_linked in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let [path, next_path, volume] =
+                ["key", "key.next", "volume"].map(|name| directory.path().join(name));
+            fs::create_dir(&volume).unwrap();
+            fs::write(volume.join("first"), "previous").unwrap();
+            symlink("volume/first", &path).unwrap();
+            if is_next_linked {
+                symlink("volume/second", &next_path).unwrap();
+            }
+            fs::write(&next_path, "next").unwrap();
+
+            let files = KeyFiles { path, next_path };
+            files.erase_previous_keys();
+            assert!(files.path.is_symlink() && files.next_path.symlink_metadata().is_err());
+            assert_eq!(fs::read(volume.join("first")).unwrap(), b"next");
+            assert_eq!(volume.read_dir().unwrap().count(), 1);
         }
     }
 }

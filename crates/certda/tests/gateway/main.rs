@@ -24,6 +24,7 @@ mod pending_blocks;
 mod range_proofs;
 mod read_budget;
 mod revocation;
+mod runbooks;
 mod sequences;
 mod status;
 mod streams;
