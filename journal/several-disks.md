@@ -66,7 +66,6 @@ The validator peaked at 105, 94 and 96 MiB, and voted 1.8, 1.6 and 4.5 s after `
 
 ## What remains
 
-- Reads of a stalled directory occupy the read threads until it counts as failed, after 30 s. A directory that stalls at a start blocks the start.
 - A lost data directory makes the next start read every segment before it listens.
 - After a loss, the sweep visits the whole index, at up to 524,288 entries a second, before the validator is `ready`.
 - A segment that returns after repair has replaced its records keeps its space until it expires.

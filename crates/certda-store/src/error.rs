@@ -1,6 +1,6 @@
 //! The store's error type. Internally errors are `io::Error`s, distinguished by their kind.
 
-use std::io;
+use std::{io, time::Duration};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -59,4 +59,41 @@ pub(crate) fn allow_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
+}
+
+pub(crate) fn is_read_only(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::ReadOnlyFilesystem
+}
+
+/// An operation on a segment directory has timed out, and has not returned yet.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("it is stalled: an operation takes more than {timeout:.0?}")]
+pub(crate) struct StallError {
+    pub timeout: Duration,
+    /// Whether `timeout` is long enough for the directory to count as failed.
+    pub is_final: bool,
+}
+
+impl From<StallError> for io::Error {
+    fn from(stall: StallError) -> Self {
+        match stall.is_final {
+            true => Self::new(io::ErrorKind::NotConnected, stall),
+            false => Self::new(io::ErrorKind::ResourceBusy, stall),
+        }
+    }
+}
+
+pub(crate) fn is_stall(error: &io::Error) -> bool {
+    (error.get_ref()).is_some_and(|cause| cause.is::<StallError>())
+}
+
+/// The path of a segment directory leads to another disk than the validator's.
+pub(crate) fn report_absent_directory(message: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::NotConnected, message.into())
+}
+
+/// Whether a file or its segment directory is known to be gone, so that no retry is worth waiting for.
+pub(crate) fn is_absent(error: &io::Error) -> bool {
+    use io::ErrorKind::{NotConnected, NotFound};
+    matches!(error.kind(), NotFound | NotConnected)
 }

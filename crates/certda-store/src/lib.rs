@@ -36,7 +36,8 @@ mod unlisted_segments;
 
 pub use disk::{
     Changes, Disk, DiskFile, DiskSnapshot, DiskSpace, ExpiryFilter, FileIdentity, KeyValue,
-    KeyValueIndex, MemoryDisk, SegmentDirectory, open_data_directory, open_directory,
+    KeyValueIndex, MemoryDisk, SegmentDirectory, StallTimeouts, open_data_directory,
+    open_directory,
 };
 pub use early_expiry::EarlyExpiredCertificate;
 pub use epoch_file::EpochFile;

@@ -23,7 +23,7 @@ use parking_lot::{Mutex, RwLock};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::{io, sync::Arc};
 
-/// Has no threads and no clock. Methods block on the disk unless they say otherwise. A read that
+/// Has no clock, and only its real disks have threads. Methods block on the disk unless they say otherwise. A read that
 /// finds damage records it, and answers as if the record were absent.
 pub struct Store {
     pub(crate) codec: Codec,

@@ -1,18 +1,14 @@
 //! Runs the checks and transfers of each segment directory, and reports on all directories.
 
-use crate::disk_monitor::DiskProblem;
 use crate::validator::Validator;
 use certda_net::JobClass;
 use certda_store::Store;
 use serde::Serialize;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A directory whose check or step takes this long counts as failed. It is long, because repair then starts.
-const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The name of the data directory in reports.
 const DATA_DIRECTORY_NAME: &str = "data_directory";
@@ -72,22 +68,9 @@ impl Validator {
         job: fn(&Store, usize) -> T,
     ) -> T {
         // Only this class has a thread for every directory that may stall.
-        let (store, class) = (self.store.clone(), JobClass::Commit);
-        let mut job = pin!((self.environment).run_job(class, move || job(&store, directory_index)));
-        if let Ok(result) = timeout(STALL_TIMEOUT, &mut job).await {
-            return result;
-        }
-        // A job also waits for the data directory, whose stall loses nothing.
-        while self.find_disk_problem() == Some(DiskProblem::Stalled) {
-            if let Ok(result) = timeout(STALL_TIMEOUT, &mut job).await {
-                return result;
-            }
-        }
         let store = self.store.clone();
-        let problem = format!("it is stalled: an operation takes more than {STALL_TIMEOUT:?}");
-        let detach = move || store.detach_directory(directory_index, &problem);
-        self.environment.run_job(class, detach).await;
-        job.await
+        let job = move || job(&store, directory_index);
+        self.environment.run_job(JobClass::Commit, job).await
     }
 
     /// The data directory comes first.

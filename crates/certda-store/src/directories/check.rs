@@ -4,7 +4,7 @@ use super::marker::{LogStamp, write_marker};
 use super::transfer::{Worker, compute_directory_spare_bytes};
 use super::{Placement, format_moved_name, list_moved_files};
 use crate::disk::Disk;
-use crate::error::{allow_missing, is_transient};
+use crate::error::{allow_missing, is_absent, is_stall, is_transient, report_absent_directory};
 use crate::index::Index;
 use crate::log::SegmentId;
 use crate::log::segment::{measure_segment, round_up_to_block};
@@ -12,23 +12,42 @@ use crate::{DirectoryStatistics, Store};
 use std::collections::BTreeSet;
 use std::io;
 
+/// After this many consecutive failed checks, a directory counts as failed. It is high, because repair
+/// then starts. A count of checks, unlike a duration, does not grow during a pause of the process.
+const MAX_FAILED_CHECK_COUNT: u32 = 30;
+
 impl Store {
-    /// Records what a segment directory has lost or regained, and removes its expired segments. A
-    /// failure detaches the directory until a later call succeeds. Called about once a second.
+    /// Records what a segment directory has lost or regained, and removes its expired segments. An absent
+    /// disk, or an error that lasts, detaches the directory until a later call succeeds. Called about once a second.
     pub fn check_directory(&self, directory_index: usize) {
-        let mut worker = self.files.directories[directory_index].worker.lock();
-        match self.inspect_directory(directory_index, &mut worker) {
-            Err(error) if !is_transient(&error) => {
-                self.cancel_transfer(directory_index, &mut worker);
-                *worker = Worker::default();
-                self.detach_directory(directory_index, &error.to_string());
-            }
-            _ => {}
+        let directory = &self.files.directories[directory_index];
+        let mut worker = directory.worker.lock();
+        let error = match self.inspect_directory(directory_index, &mut worker) {
+            Ok(()) => return worker.failed_check_count = 0,
+            // The process lacks a resource, which says nothing about the directory.
+            Err(error) if is_transient(&error) && !is_stall(&error) => return,
+            Err(error) => error,
+        };
+        worker.failed_check_count += 1;
+        let problem = error.to_string();
+        if is_absent(&error)
+            || worker.failed_check_count >= MAX_FAILED_CHECK_COUNT
+            || directory.disk.lock().is_none()
+        {
+            self.cancel_transfer(directory_index, &mut worker);
+            *worker = Worker::default();
+            self.detach_directory(directory_index, &problem);
+            return;
         }
+        if worker.failed_check_count == 1 {
+            let name = &directory.settings.name;
+            tracing::warn!(directory = name, problem, "cannot read a segment directory");
+        }
+        directory.statistics.lock().problem = Some(problem);
     }
 
-    /// Counts all segments of the directory as lost. It does not wait for a call that the directory has stalled.
-    pub fn detach_directory(&self, directory_index: usize, problem: &str) {
+    /// Counts all segments of the directory as lost.
+    fn detach_directory(&self, directory_index: usize, problem: &str) {
         let directory = &self.files.directories[directory_index];
         let disk = directory.disk.lock().take();
         self.remove_absent_placements(directory_index, &BTreeSet::new());
@@ -53,13 +72,14 @@ impl Store {
         let (disk, stamp) = directory.open_disk(self.owner)?;
         let is_foreign = |stamp: LogStamp| !self.peek_index(|index| stamp.matches(index));
         if stamp != directory.initial_stamp && stamp.is_some_and(is_foreign) {
-            return Err(io::Error::other(
+            return Err(report_absent_directory(
                 "it was last used with another or a later data directory: restart the validator to use it",
             ));
         }
         let mut files = list_moved_files(&*disk)?;
         let space = disk.get_space()?;
         *directory.disk.lock() = Some(disk.clone());
+        disk.shorten_read_timeout();
         self.remove_absent_placements(directory_index, &files);
         self.check_next_length(directory_index, &files, worker)?;
         self.peek_index(|index| {

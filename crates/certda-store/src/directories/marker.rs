@@ -2,7 +2,7 @@
 
 use crate::disk::{BLOCK_BYTES, Disk};
 use crate::envelope::{seal_value, unseal_value};
-use crate::error::allow_missing;
+use crate::error::{allow_missing, report_absent_directory};
 use crate::index::Index;
 use crate::log::SegmentId;
 use crate::mark::{MARK_FILE, Mark, Owner};
@@ -33,7 +33,7 @@ pub(super) fn read_marker(disk: &dyn Disk, owner: Owner) -> io::Result<Option<Lo
     let (found_owner, stamp) = decode_marker(disk)?;
     match found_owner == owner {
         true => Ok(stamp),
-        false => Err(io::Error::other(format!(
+        false => Err(report_absent_directory(format!(
             "it belongs to validator {} of network {}",
             found_owner.validator, found_owner.network_id
         ))),

@@ -4,7 +4,8 @@
 //! the index lacks, and only such a segment moves to a *segment directory*. So whatever happens to that
 //! directory costs fragments and certificates, which repair restores.
 //!
-//! No I/O on a segment directory happens under the index's lock, so a stalled one delays no vote.
+//! No I/O on a segment directory happens under the index's lock, and all of it has a timeout, so a
+//! stalled one delays no vote.
 //! The lock order is `Directory::worker`, the maintenance, the index, and then the other locks of this module.
 
 mod check;
@@ -15,7 +16,7 @@ pub(crate) use marker::{LogStamp, check_marker_absent, is_directory_readable};
 pub(crate) use transfer::remove_temporary_files;
 
 use crate::disk::{Disk, DiskFile, SegmentDirectory};
-use crate::error::{allow_missing, is_transient};
+use crate::error::{allow_missing, is_absent, is_read_only, is_transient, make_transient};
 use crate::index::Index;
 use crate::log::SegmentId;
 use crate::log::segment::{format_segment_name, parse_file_name};
@@ -40,6 +41,11 @@ fn list_moved_files(disk: &dyn Disk) -> io::Result<BTreeSet<(SegmentId, u64)>> {
         (format_moved_name(segment_id, salt) == *name).then_some((segment_id, salt))
     };
     Ok(disk.list_files()?.iter().filter_map(parse_name).collect())
+}
+
+/// For an `operation` whose failure counts as a loss.
+fn repeat_after_error<T>(operation: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    operation().or_else(|_| operation())
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,7 +74,10 @@ impl Directory {
         let stamp = read_marker(&*disk, owner)?;
         if is_new {
             // A killed process may have left a rename unsynced, and the other copy is removed next.
-            disk.sync_directory()?;
+            match disk.sync_directory() {
+                Err(error) if is_read_only(&error) => {}
+                result => result?,
+            }
         }
         Ok((disk, stamp))
     }
@@ -77,6 +86,7 @@ impl Directory {
 /// Finds the file of each segment.
 pub(crate) struct SegmentFiles {
     pub data_disk: Arc<dyn Disk>,
+    owner: Owner,
     directories: Vec<Directory>,
     /// The other segments are in the data directory, or lost.
     placements: RwLock<BTreeMap<SegmentId, Placement>>,
@@ -99,7 +109,7 @@ impl SegmentFiles {
                 initial_stamp: None,
                 worker: Mutex::default(),
             };
-            if let Ok((disk, stamp)) = directory.open_disk(owner) {
+            if let Ok((disk, stamp)) = repeat_after_error(|| directory.open_disk(owner)) {
                 (*directory.disk.get_mut(), directory.initial_stamp) = (Some(disk), stamp);
             }
             directory
@@ -108,6 +118,7 @@ impl SegmentFiles {
         Self {
             directories: directories.map(open_directory).collect(),
             data_disk,
+            owner,
             placements: RwLock::default(),
             claims: Mutex::default(),
         }
@@ -132,7 +143,7 @@ impl SegmentFiles {
         for (directory_index, directory) in self.directories.iter().enumerate() {
             let mut is_ahead = (directory.initial_stamp).is_some_and(|stamp| !stamp.matches(index));
             let disk = directory.disk.lock().clone();
-            let files = disk.and_then(|disk| list_moved_files(&*disk).ok());
+            let files = disk.and_then(|disk| repeat_after_error(|| list_moved_files(&*disk)).ok());
             for (segment_id, salt) in files.unwrap_or_default() {
                 let is_current = match index.segments.get(&segment_id) {
                     Some(segment) => segment.salt == salt,
@@ -174,7 +185,7 @@ impl SegmentFiles {
         directory.disk.lock().clone()
     }
 
-    /// `None` if the file is missing, or if its segment directory cannot open it.
+    /// `None` if the file is missing, or if its segment directory works and cannot open it.
     pub fn open_segment(&self, segment_id: SegmentId) -> io::Result<Option<Box<dyn DiskFile>>> {
         let mut placement = self.get_placement(segment_id);
         loop {
@@ -196,17 +207,33 @@ impl SegmentFiles {
         placement: Placement,
     ) -> io::Result<Option<Box<dyn DiskFile>>> {
         let directory = &self.directories[placement.directory_index];
-        let disk = directory.disk.lock().clone();
-        match disk.map(|disk| disk.open_file(&format_moved_name(segment_id, placement.salt))) {
-            Some(Err(error)) if is_transient(&error) => Err(error),
-            result => Ok(result.and_then(Result::ok)),
+        let Some(disk) = directory.disk.lock().clone() else {
+            return Ok(None);
+        };
+        let open_file = || disk.open_file(&format_moved_name(segment_id, placement.salt));
+        let result = match open_file() {
+            Err(error) if !is_transient(&error) && !is_absent(&error) => {
+                // The directory's checks decide whether an outage becomes a loss.
+                if !is_directory_readable(&*disk, self.owner) {
+                    return Err(make_transient(error));
+                }
+                open_file()
+            }
+            result => result,
+        };
+        match result {
+            Err(error) if is_transient(&error) => Err(error),
+            result => Ok(result.ok()),
         }
     }
 
     /// The file length of a segment for which `Index::is_moved` holds, or 0 if it has none.
     pub fn measure_moved_segment(&self, segment_id: SegmentId) -> io::Result<u64> {
         let file = self.open_segment(segment_id)?;
-        Ok(file.and_then(|file| file.get_length().ok()).unwrap_or(0))
+        match file.map_or(Ok(0), |file| repeat_after_error(|| file.get_length())) {
+            Err(error) if is_absent(&error) => Ok(0),
+            result => result.map_err(make_transient),
+        }
     }
 }
 

@@ -28,6 +28,8 @@ const RETRY_CHECK_COUNT: u32 = 10;
 #[derive(Default)]
 pub(super) struct Worker {
     pub next_checked_id: SegmentId,
+    /// Consecutive ones.
+    pub failed_check_count: u32,
     transfer: Option<Transfer>,
     /// Segments whose transfer failed. They are tried again once no other is left.
     skipped_ids: BTreeSet<SegmentId>,
@@ -84,7 +86,9 @@ impl Store {
         let directory = &self.files.directories[directory_index];
         let mut worker = directory.worker.lock();
         let disk = directory.disk.lock().clone();
-        let Some(disk) = disk.filter(|_| worker.remaining_check_count == 0) else {
+        let Some(disk) =
+            disk.filter(|_| worker.remaining_check_count + worker.failed_check_count == 0)
+        else {
             return false;
         };
         let result = self.advance_transfer(directory_index, &disk, &mut worker);

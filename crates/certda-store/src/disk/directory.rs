@@ -4,9 +4,11 @@ use super::deferred_index::DeferredIndex;
 use super::identity::RESERVED_BYTES;
 use super::lsm_index::{LsmIndex, is_tree_entry};
 use super::{
-    BLOCK_BYTES, Disk, DiskFile, DiskSpace, FileIdentity, KeyValueIndex, SegmentDirectory, to_usize,
+    BLOCK_BYTES, Disk, DiskFile, DiskSpace, FileIdentity, KeyValueIndex, SegmentDirectory,
+    StallTimeouts, to_usize,
 };
-use crate::{StoreError, error::allow_missing};
+use crate::StoreError;
+use crate::error::{allow_missing, is_read_only, report_absent_directory};
 use bytes::Bytes;
 use rustix::io::Errno;
 use std::fs::{self, File, TryLockError};
@@ -53,7 +55,7 @@ impl SegmentDirectory {
     /// The directory is never created. Its lock also keeps two paths from naming one directory.
     pub fn from_path(path: &Path, is_retiring: bool) -> Self {
         let path = path.to_owned();
-        Self {
+        let directory = Self {
             name: path.display().to_string(),
             is_retiring,
             open_disk: Arc::new(move || {
@@ -63,7 +65,8 @@ impl SegmentDirectory {
                 disk.required_identity = Some((metadata.dev(), metadata.ino()));
                 Ok(Arc::new(disk))
             }),
-        }
+        };
+        directory.isolate_operations(StallTimeouts::default())
     }
 }
 
@@ -149,7 +152,7 @@ impl DirectoryDisk {
             let metadata = fs::metadata(&self.path).map_err(describe_error("stat", &self.path))?;
             if (metadata.dev(), metadata.ino()) != identity {
                 let message = format!("{} was unmounted or replaced", self.path.display());
-                return Err(io::Error::other(message));
+                return Err(report_absent_directory(message));
             }
         }
         Ok(&self.path)
@@ -157,13 +160,20 @@ impl DirectoryDisk {
 
     fn open_with(&self, name: &str, is_new: bool) -> io::Result<Box<dyn DiskFile>> {
         let path = self.resolve_path()?.join(name);
-        let file = File::options()
+        let result = File::options()
             .read(true)
             .write(true)
             .create(is_new)
             .truncate(is_new)
-            .open(&path)
-            .map_err(describe_error("open", &path))?;
+            .open(&path);
+        // After an error, ext4 remounts itself read-only, and its files are still intact.
+        let is_read_only = !is_new && result.as_ref().is_err_and(is_read_only);
+        let result = if is_read_only {
+            File::open(&path)
+        } else {
+            result
+        };
+        let file = result.map_err(describe_error("open", &path))?;
         // A file system without O_DIRECT refuses the flag, and the file stays buffered.
         #[cfg(target_os = "linux")]
         if get_direct_alignment(&file) <= BLOCK_BYTES {
@@ -172,6 +182,7 @@ impl DirectoryDisk {
         Ok(Box::new(DirectFile {
             file,
             path,
+            is_read_only,
             write_buffer: Vec::new(),
         }))
     }
@@ -286,7 +297,18 @@ impl Disk for DirectoryDisk {
 struct DirectFile {
     file: File,
     path: PathBuf,
+    is_read_only: bool,
     write_buffer: Vec<u8>,
+}
+
+impl DirectFile {
+    /// The descriptor's own error, `EBADF`, would not name the cause.
+    fn check_writable(&self) -> io::Result<()> {
+        match self.is_read_only {
+            true => Err(describe_error("write", &self.path)(Errno::ROFS.into())),
+            false => Ok(()),
+        }
+    }
 }
 
 /// Fills `blocks` and returns the length read.
@@ -315,6 +337,7 @@ impl DiskFile for DirectFile {
     }
 
     fn write_blocks(&mut self, mut offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        self.check_writable()?;
         let total_bytes: usize = parts.iter().map(|part| part.len()).sum();
         let capacity = total_bytes
             .next_multiple_of(BLOCK_BYTES)
@@ -360,6 +383,7 @@ impl DiskFile for DirectFile {
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
+        self.check_writable()?;
         let result = self.file.set_len(length);
         result.map_err(describe_error("truncate", &self.path))
     }

@@ -4,16 +4,19 @@ mod compaction;
 mod deferred_index;
 mod directory;
 mod identity;
+mod isolated;
 mod lsm_index;
 mod memory;
 mod memory_faults;
 mod merge_filter;
 mod table_check;
+mod threads;
 
 pub use directory::{open_data_directory, open_directory};
 pub use identity::FileIdentity;
 pub use memory::MemoryDisk;
 pub use memory_faults::DiskSnapshot;
+pub use threads::StallTimeouts;
 
 use bytes::Bytes;
 use std::{collections::BTreeMap, io, sync::Arc};
@@ -66,6 +69,8 @@ pub trait Disk: Send + Sync + 'static {
     fn list_segment_directories(&self) -> Vec<SegmentDirectory> {
         Vec::new()
     }
+    /// Called on a segment directory once the store is open, and its readers share their threads.
+    fn shorten_read_timeout(&self) {}
 }
 
 pub trait DiskFile: Send + Sync {

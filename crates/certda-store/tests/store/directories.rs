@@ -10,6 +10,9 @@ use std::{fs, sync::Arc, time::Duration};
 /// With four validators, a segment of the in-memory disk holds 7 such blocks.
 pub const BLOCK_BYTES: usize = 40_000;
 
+/// A directory whose checks fail this many times in a row counts as failed.
+pub const FAILING_CHECK_COUNT: usize = 30;
+
 pub fn create_directory(fixture: &Fixture) -> MemoryDisk {
     let directory = MemoryDisk::new();
     Store::initialize_segment_directory(&directory, &fixture.network, VALIDATOR).unwrap();
@@ -165,7 +168,7 @@ fn a_lost_directory_costs_its_own_records_and_no_lock() {
         let (fixture, lost) = (&scenario.fixture, scenario.list_blocks_in_first());
         fault(fixture, &scenario.directories[0]);
         if is_running {
-            store.check_directory(0);
+            (0..FAILING_CHECK_COUNT).for_each(|_| store.check_directory(0));
         } else {
             drop(store);
             store = fixture.open_intact();
@@ -480,30 +483,23 @@ fn real_directories_are_told_apart_by_their_content_and_never_used_twice() {
     assert!(list_unreadable(&store, &chain).is_empty());
 }
 
-/// A running validator counts a directory as failed after 30 s.
 #[test]
-#[should_panic(expected = "known issue: a stalled directory blocks the start")]
-fn known_issue_a_stalled_segment_directory_blocks_a_start() {
-    let (fixture, data_path) = Fixture::in_directory(create_network_with_retention(4, None));
-    let (sender, receiver) = std::sync::mpsc::channel::<()>();
-    let receiver = std::sync::Mutex::new(receiver);
-    let directory = SegmentDirectory {
-        name: "stalled".to_owned(),
-        is_retiring: false,
-        open_disk: Arc::new(move || {
-            let _ = receiver.lock().unwrap().recv();
-            Err(std::io::ErrorKind::TimedOut.into())
-        }),
-    };
-    let disk = open_data_directory(&data_path, vec![directory]).unwrap();
-    let network = fixture.network.clone();
-    let start = std::thread::spawn(move || Store::open(disk, network, VALIDATOR).map(drop));
-    std::thread::sleep(Duration::from_secs(35));
-    let has_started = start.is_finished();
-    drop(sender);
-    start.join().unwrap().unwrap();
-    assert!(
-        has_started,
-        "known issue: a stalled directory blocks the start"
-    );
+fn read_errors_that_end_before_the_failure_of_a_directory_cost_nothing() {
+    let (scenario, store) = Scenario::start();
+    let get_statistics = || store.get_directory_statistics().remove(1);
+    for _ in 0..2 {
+        scenario.directories[0].fail_reads(true);
+        for _ in 1..FAILING_CHECK_COUNT {
+            store.check_directory(0);
+            assert!(!store.transfer_segments(0));
+        }
+        assert!(get_statistics().problem.unwrap().contains("read error"));
+        assert!(!get_statistics().has_failed);
+        scenario.directories[0].fail_reads(false);
+        store.check_directory(0);
+        assert_eq!(get_statistics().problem, None);
+    }
+    let statistics = store.get_statistics();
+    assert!(statistics.damage_count == 0 && statistics.is_restored);
+    scenario.assert_complete(&store);
 }

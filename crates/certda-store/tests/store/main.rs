@@ -25,6 +25,7 @@ mod relocation_model;
 mod replacement_forks;
 mod restores;
 mod scratch;
+mod stalled_directories;
 mod stored_formats;
 mod torn_votes;
 mod uncertified;

@@ -1,6 +1,7 @@
 //! Data directories on the file systems and mount points of real servers.
 
 use crate::fixture::*;
+use certda_store::{SegmentDirectory, Store, open_data_directory};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -100,4 +101,34 @@ fn a_disk_with_sectors_of_8_kib_holds_a_store() {
     // This takes effect when the file system is unmounted.
     run_command(Command::new("losetup").args(["--detach", &device]));
     check_store(tempfile::tempdir_in(directory.path()).unwrap());
+}
+
+#[test]
+#[ignore = "mounts a tmpfs; .ci/privileged runs it"]
+fn a_segment_directory_that_is_remounted_read_only_is_still_read() {
+    let (fixture, data_path) = Fixture::in_directory(create_network_with_retention(4, None));
+    let directory = tempfile::tempdir().unwrap();
+    let _mount = Mount::new(&["-t", "tmpfs", "tmpfs"], directory.path());
+    let settings = SegmentDirectory::from_path(directory.path(), false);
+    let disk = (settings.open_disk)().unwrap();
+    Store::initialize_segment_directory(&*disk, &fixture.network, VALIDATOR).unwrap();
+    drop(disk);
+    let chain = create_chain(&fixture.network, 1, 3, 10_000);
+    commit_blocks(&fixture.open_intact(), &chain);
+    let open_store = || {
+        let disk = open_data_directory(&data_path, vec![settings.clone()]).unwrap();
+        let opened = Store::open(disk, fixture.network.clone(), VALIDATOR).unwrap();
+        crate::directories::run_transfers(&opened.store);
+        opened.store
+    };
+    let check_reads = |store: Store| {
+        store.check_directory(0);
+        assert_eq!(store.get_directory_statistics()[1].segment_count, 1);
+        assert!((chain.iter()).all(|block| read_fragment(&store, block).is_some()));
+        assert_eq!(store.get_statistics().damage_count, 0);
+    };
+    let store = open_store();
+    run_command((Command::new("mount").args(["-o", "remount,ro"])).arg(directory.path()));
+    check_reads(store);
+    check_reads(open_store());
 }
