@@ -2,7 +2,7 @@
 
 use certda_testkit::simulation::{
     EPOCH_CHANGE_SEEDS, FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED, FIRST_RETENTION_CHANGE_SEED,
-    FIRST_REVOCATION_SEED, run_seed, run_seeds,
+    FIRST_REVOCATION_SEED, SEAT_TURNOVER_SEEDS, run_seed, run_seeds,
 };
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -135,6 +135,14 @@ fn seeds_with_delegations_pass() {
         "thief/attack",
         "thief/completion",
     ] {
+        assert!(counts.contains_key(event), "no seed had the event {event}");
+    }
+}
+
+#[test]
+fn seeds_that_replace_every_seat_beside_idle_apps_pass() {
+    let counts = assert_seeds_pass(SEAT_TURNOVER_SEEDS.take(12));
+    for event in ["epoch/retention", "epoch/turnover"] {
         assert!(counts.contains_key(event), "no seed had the event {event}");
     }
 }

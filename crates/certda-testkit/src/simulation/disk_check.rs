@@ -2,7 +2,7 @@
 
 use super::cluster::Loss;
 use super::ledger::Certifiable;
-use super::world::World;
+use super::world::{START_TIME, World};
 use certda_core::ValidatorIndex;
 use certda_store::{Store, StoreError};
 use std::{sync::Arc, time::Duration};
@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 const MIN_UNDECIDED_AGE: Duration = Duration::from_secs(50);
 
 /// Reports a violation unless the disk holds a valid fragment of every certifiable blob that the validator
-/// signed. It reads a duplicate, since a read through the validator would reveal a loss to it and start repair.
+/// signed, or that was certifiable before its start. It reads a duplicate, since a read through the validator would reveal a loss to it and start repair.
 pub(super) fn check_ready_disk(world: &World, index: ValidatorIndex) {
     let loss = world.cluster.lock().get_node(index).get_loss();
     let has_hidden_loss = loss.is_some_and(|(loss, _)| loss != Loss::Detected);
@@ -25,6 +25,17 @@ pub(super) fn check_ready_disk(world: &World, index: ValidatorIndex) {
     }
 }
 
+fn list_required_entries(world: &World, index: ValidatorIndex) -> Vec<Certifiable> {
+    let running = world.cluster.lock().get_node(index).running.clone();
+    let started_at = running.map_or(START_TIME, |running| {
+        START_TIME + (running.process.started_at - world.started_at)
+    });
+    let ledger = world.ledger.lock();
+    let mut entries = ledger.list_certifiable();
+    entries.retain(|entry| entry.since < started_at || ledger.list_voters(entry).contains(&index));
+    entries
+}
+
 pub(super) fn find_absent_fragment(
     world: &World,
     index: ValidatorIndex,
@@ -33,11 +44,8 @@ pub(super) fn find_absent_fragment(
     let store = Store::open(Arc::new(disk), world.network.clone(), index)?.store;
     // The checkpoint may list records as damaged that the validator has reinstated since.
     store.recheck_damage(u64::MAX)?;
-    let (codec, signed) = (
-        world.network.codec(),
-        world.ledger.lock().list_signed_by(index),
-    );
-    for entry in signed {
+    let codec = world.network.codec();
+    for entry in list_required_entries(world, index) {
         let blob_id = entry.subject.blob_id();
         let is_held = store.read_fragment(blob_id)?.is_some_and(|(fragment, _)| {
             fragment.index == codec.assign_fragment(blob_id, index)

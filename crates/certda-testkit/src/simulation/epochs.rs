@@ -2,8 +2,10 @@
 //!
 //! The simulation certifies each amendment with the committee's keys and shows it to a few validators,
 //! as a liar can who has collected the commits. `certda-core`'s model covers how one is chosen.
+//! Several validators can collect commits, so each amendment has certificates with different timestamps.
 
 use super::cluster::{Loss, RunningValidator};
+use super::healing::CONVERGENCE_TIMEOUT;
 use super::probe::query_validator;
 use super::world::World;
 use certda_core::{
@@ -20,12 +22,16 @@ use tokio::time::sleep;
 /// These many honest seats never move, so that every network file has addresses that work.
 const FIXED_ADDRESS_COUNT: usize = 2;
 const REDELIVERY_INTERVAL: Duration = Duration::from_secs(3);
+/// How much earlier than the one in the latest network file the validators' certificates of an amendment are.
+const COPY_AGES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(2)];
 
 /// Every certified epoch.
 pub(super) struct Epochs {
     pub network: SharedNetwork,
     /// By epoch: the network that ends with it, and the keys of its seats.
     committees: Mutex<Vec<(Arc<Network>, Vec<ValidatorKeys>)>>,
+    /// From epoch 1 on: each amendment with a certificate for each of [`COPY_AGES`].
+    amendment_copies: Mutex<Vec<[CertifiedAmendment; 2]>>,
 }
 
 /// An operator's key files, which no fault of the disk affects.
@@ -70,6 +76,7 @@ impl Epochs {
         Self {
             network: SharedNetwork::new(network.clone()),
             committees: Mutex::new(vec![(network, keys)]),
+            amendment_copies: Mutex::default(),
         }
     }
 
@@ -182,10 +189,12 @@ pub(super) fn certify_retention(
         attempt: now,
         amendment_hash: amendment.compute_hash(),
     };
-    let certified = CertifiedAmendment {
-        certificate: epochs.sign_certificate(network.epoch(), statement, now),
-        amendment,
+    let certify = |age: Duration| CertifiedAmendment {
+        certificate: epochs.sign_certificate(network.epoch(), statement, now - age),
+        amendment: amendment.clone(),
     };
+    let certified = certify(Duration::ZERO);
+    epochs.amendment_copies.lock().push(COPY_AGES.map(certify));
     let next = network.apply_amendments([certified.clone()]);
     let next = Arc::new(next.expect("the amendment is valid"));
     epochs.committees.lock().push((next.clone(), keys));
@@ -200,11 +209,33 @@ pub(super) fn certify_retention(
 
 /// Shows the amendments that it lacks to the validator that `running` is.
 pub(super) async fn deliver_amendments(world: &World, running: &RunningValidator) {
-    let network = world.epochs.network.get_latest();
-    for certified in network.list_amendments(running.validator.get_network().epoch()) {
-        let request = Request::SubmitAmendment(Box::new(certified.clone()));
-        query_validator(running, request).await;
+    let known_count = usize::from(running.validator.get_network().epoch().0);
+    let missing = world.epochs.amendment_copies.lock()[known_count..].to_vec();
+    for copies in missing {
+        let certified = copies[running.process.host % copies.len()].clone();
+        query_validator(running, Request::SubmitAmendment(Box::new(certified))).await;
     }
+}
+
+/// Replaces each honest operator in turn while no app writes, as soon as the previous successor is `ready`.
+pub(super) async fn replace_every_seat(world: &World) {
+    for seat in world.random.shuffle_items(world.scenario.list_honest()) {
+        let retention = world.epochs.network.parameters().retention;
+        certify_retention(world, &[(seat, SeatEvent::Replacement)], retention);
+        for peer in world.scenario.thresholds.validator_indexes() {
+            let running = world.cluster.lock().get_node(peer).find_any_process();
+            if let Some(running) = running {
+                deliver_amendments(world, &running).await;
+            }
+        }
+        let is_recovered = || !world.cluster.lock().get_node(seat).is_faulty();
+        if !world.wait_until(CONVERGENCE_TIMEOUT, is_recovered).await {
+            let status = world.cluster.lock().get_node(seat).get_status();
+            let detail = format!("the successor in seat {seat} has status {status:?}");
+            return world.report_violation("healing_not_ready", detail);
+        }
+    }
+    world.count_event("epoch/turnover");
 }
 
 /// The honest validators that run in the latest epoch, and have a seat in it.
@@ -243,7 +274,7 @@ fn draw_retention(world: &World) -> Option<Duration> {
         return Some(current);
     }
     world.count_event("epoch/retention");
-    (!random.draw_chance(0.1)).then(|| random.draw_duration(10_000..=60_000))
+    (!random.draw_chance(0.1)).then(|| world.scenario.draw_retention(random))
 }
 
 /// Each amendment follows once enough validators are in the previous epoch to have signed it.

@@ -19,7 +19,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 /// Longer than the backoffs that the fault phase can build up in repair.
-const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(300);
+pub(super) const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const READER_COUNT: usize = 2;
 

@@ -51,7 +51,7 @@ use world::World;
 
 pub use scenario::{
     EPOCH_CHANGE_SEEDS, FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED, FIRST_RETENTION_CHANGE_SEED,
-    FIRST_REVOCATION_SEED,
+    FIRST_REVOCATION_SEED, SEAT_TURNOVER_SEEDS,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -163,6 +163,10 @@ async fn run_phases(world: &Arc<World>) {
         sleep_until(world.started_at + scenario.fault_duration + scenario.max_outage).await;
         tracing::info!("healing");
         healing::check_healing(world, &apps).await;
+        if scenario.has_seat_turnover {
+            epochs::replace_every_seat(world).await;
+            healing::check_healing(world, &apps).await;
+        }
     }
     for app in &apps {
         app.check_chain();

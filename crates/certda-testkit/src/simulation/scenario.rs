@@ -26,6 +26,8 @@ pub const FIRST_REVOCATION_SEED: u64 = 500_000;
 pub const FIRST_DELEGATION_SEED: u64 = 400_000;
 /// Those of them from this offset also have epoch changes, revocations or both.
 pub const FIRST_COMBINED_SEED: u64 = 450_000;
+/// In each million seeds, these have epoch and retention changes, and replace every seat after the faults.
+pub const SEAT_TURNOVER_SEEDS: std::ops::Range<u64> = 290_000..300_000;
 /// In each million seeds, these have epoch changes. A quarter of them have revocations too.
 pub const EPOCH_CHANGE_SEEDS: std::ops::Range<u64> = 300_000..400_000;
 /// Those of them from this offset start with a finite retention, which amendments change.
@@ -76,6 +78,8 @@ pub(super) struct Scenario {
     /// They sign true states again with other timestamps and epochs, instead of forging heads.
     pub has_forged_times: bool,
     pub has_retention_changes: bool,
+    /// Every honest seat is replaced after the faults, within the retention of the apps' blocks.
+    pub has_seat_turnover: bool,
 }
 
 /// How the honest apps use their writers.
@@ -174,6 +178,14 @@ impl Scenario {
             has_leaked_keys: false,
             has_forged_times: false,
             has_retention_changes: false,
+            has_seat_turnover: false,
+        }
+    }
+
+    pub fn draw_retention(&self, random: &Random) -> Duration {
+        match self.has_seat_turnover {
+            true => random.draw_duration(1_000_000..=6_000_000),
+            false => random.draw_duration(10_000..=60_000),
         }
     }
 

@@ -11,7 +11,7 @@ use super::proposals::Proposals;
 use super::random::Random;
 use super::scenario::{
     EPOCH_CHANGE_SEEDS, FIRST_COMBINED_SEED, FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED,
-    FIRST_RETENTION_CHANGE_SEED, FIRST_REVOCATION_SEED, Scenario,
+    FIRST_RETENTION_CHANGE_SEED, FIRST_REVOCATION_SEED, SEAT_TURNOVER_SEEDS, Scenario,
 };
 use super::transport::SimulatedTransport;
 use borsh::BorshSerialize;
@@ -86,8 +86,13 @@ impl World {
             scenario.has_forged_times = seed % 5 < 2;
             if seed % FIRST_LONG_OUTAGE_SEED >= FIRST_RETENTION_CHANGE_SEED {
                 scenario.has_retention_changes = true;
-                scenario.parameters.retention = Some(random.draw_duration(10_000..=60_000));
+                scenario.parameters.retention = Some(scenario.draw_retention(&random));
             }
+        }
+        if SEAT_TURNOVER_SEEDS.contains(&(seed % FIRST_LONG_OUTAGE_SEED)) {
+            (scenario.has_epoch_changes, scenario.has_retention_changes) = (true, true);
+            (scenario.has_seat_turnover, scenario.has_leaked_keys) = (true, seed.is_multiple_of(2));
+            scenario.parameters.retention = Some(scenario.draw_retention(&random));
         }
         if scenario.has_delegations && seed % FIRST_LONG_OUTAGE_SEED >= FIRST_COMBINED_SEED {
             scenario.has_epoch_changes = matches!(seed % 3, 1 | 2);
