@@ -114,7 +114,8 @@ Found by reading, and not fixed:
 ## What still waits
 
 - A header that rival locks or a fence keep from a quorum stays pending. Its blob is certified at the app's timestamp.
-  If liars certify it later under a fresh timestamp and hide that, the blob is repaired only for the retention from the app's timestamp.
+  If liars certify it later under a fresh timestamp and hide that, each voter has an unsigned blob vote at that timestamp, which it resolves
+  (`a_header_that_liars_certify_late_keeps_its_blob_for_the_retention_of_that_certificate`).
 - An app can fill each validator's quota with other abandoned uploads for a time T, and have a liar certify them all at once. All validators then
   store up to `k` quotas for T, and the app's debt is about `k T / 2`. This is by calculation.
 - A validator whose promised fragment is damaged stays `repairing` for as long as liars or silent validators may be the blob's other holders.

@@ -26,7 +26,8 @@ with another timestamp, or in another old epoch. Both determine the retention. A
 The three times are the timestamp, the end of the certificate's own retention, and the time at which a reader may report expiry (`CertificateTimes`).
 Each then lies between the times of two correct validators, and by induction between those of two true certificates. f + 1 equal copies satisfy the rule, so the usual case costs no more answers.
 With one retention all three times rise together, so the median of the 2f + 1 correct validators always satisfies it.
-Readers, writers and validators use the one function. A peer answers `ConfirmCertificates` with the times of its copy, in place of a flag.
+Readers, writers and validators use the one function. A peer answers `ConfirmCertificates` with the timestamp and the epoch of its copy.
+It first sent the three times, which [lost data](bugs/successors-ready-without-idle-blocks.md).
 
 ## What it costs, and what remains
 

@@ -52,7 +52,7 @@ impl std::ops::Deref for AcceptedCertificate {
 }
 
 /// What a validator asks its peers about an old certificate. A peer that stores a certificate with the
-/// same subject and timestamp answers each kind with the times of that one.
+/// same subject and timestamp answers each kind with the timestamp and the epoch of that one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum CertificateClaim {
     Stored(CertificateKey),

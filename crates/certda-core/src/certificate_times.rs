@@ -9,8 +9,31 @@ use crate::{Certificate, Epoch, Network, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
+/// What a validator tells another about its certificate of a subject.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertificateCopy {
+    pub timestamp: Timestamp,
+    pub epoch: Epoch,
+}
+
+impl CertificateCopy {
+    pub fn from_certificate(certificate: &Certificate) -> Self {
+        Self {
+            timestamp: certificate.timestamp,
+            epoch: certificate.epoch,
+        }
+    }
+
+    pub fn compute_times(self, network: &Network) -> CertificateTimes {
+        CertificateTimes::new(network, self.timestamp, self.epoch)
+    }
+}
+
 /// What the timestamp and the epoch of a certificate determine.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+///
+/// It has no encoding, because only the values of one process are comparable: `expires_at` depends on
+/// the timestamps of the amendments' certificates, and an amendment can have several.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CertificateTimes {
     pub timestamp: Timestamp,
     /// The greatest timestamp if the retention is unlimited.

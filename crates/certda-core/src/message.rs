@@ -4,7 +4,7 @@ use crate::encoding::deserialize_list;
 use crate::{
     AppGrant, AppId, AppState, AppSummariesPage, AppUsage, AttestedHeader, Authentication,
     BlobHeader, BlobId, BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateClaim,
-    CertificateKey, CertificateTimes, CertifiedAmendment, Codec, Completion, Delegation, Draft,
+    CertificateCopy, CertificateKey, CertifiedAmendment, Codec, Completion, Delegation, Draft,
     DraftId, Epoch, Fragment, HeadChanges, HeadQuery, Intent, Intents, Mark, PreparedAmendment,
     Proposal, Refusal, RoundPromise, SignatureHint, StateHeader, Subject, Timestamp,
     ValidatorStatus, Vote, WriterRound,
@@ -276,7 +276,7 @@ pub enum Response {
         boot_id: BootId,
         lock: Option<Box<PreparedAmendment>>,
     },
-    Confirmations(List<Option<CertificateTimes>>),
+    Confirmations(List<Option<CertificateCopy>>),
     HeadChanges(Box<HeadChanges>),
 }
 

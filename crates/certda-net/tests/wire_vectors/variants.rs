@@ -292,10 +292,9 @@ pub fn list_responses() -> Vec<Response> {
             lock: Some(Box::new(create_prepared_amendment())),
         },
         Response::Confirmations(List(vec![
-            Some(CertificateTimes {
+            Some(CertificateCopy {
                 timestamp: Timestamp(4),
-                retained_until: Timestamp(5),
-                expires_at: Timestamp(6),
+                epoch: Epoch(5),
             }),
             None,
         ])),

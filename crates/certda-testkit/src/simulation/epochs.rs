@@ -218,10 +218,18 @@ pub(super) async fn deliver_amendments(world: &World, running: &RunningValidator
 }
 
 /// Replaces each honest operator in turn while no app writes, as soon as the previous successor is `ready`.
+/// It leaves out a replacement that the fault budget does not allow.
 pub(super) async fn replace_every_seat(world: &World) {
-    for seat in world.random.shuffle_items(world.scenario.list_honest()) {
+    let seats = world.random.shuffle_items(world.scenario.list_honest());
+    let mut replaced_count = 0;
+    for &seat in &seats {
+        // An undetected rollback counts until the run ends.
+        if world.cluster.lock().get_node(seat).is_faulty() {
+            continue;
+        }
         let retention = world.epochs.network.parameters().retention;
-        certify_retention(world, &[(seat, SeatEvent::Replacement)], retention);
+        let certified = certify_retention(world, &[(seat, SeatEvent::Replacement)], retention);
+        replaced_count += certified.amendment.seat_changes.len();
         for peer in world.scenario.thresholds.validator_indexes() {
             let running = world.cluster.lock().get_node(peer).find_any_process();
             if let Some(running) = running {
@@ -235,7 +243,9 @@ pub(super) async fn replace_every_seat(world: &World) {
             return world.report_violation("healing_not_ready", detail);
         }
     }
-    world.count_event("epoch/turnover");
+    if replaced_count == seats.len() {
+        world.count_event("epoch/turnover");
+    }
 }
 
 /// The honest validators that run in the latest epoch, and have a seat in it.

@@ -8,9 +8,9 @@ use super::transport::SimulatedTransport;
 use super::world::World;
 use crate::forgery::forge_header;
 use certda_core::{
-    AppId, BlobId, Bucket, BucketHash, BucketSummary, Certificate, CertificateKey,
-    CertificateTimes, Credential, Epoch, List, Principal, Request, Response, StateHeader, Subject,
-    Timestamp, ValidatorIndex,
+    AppId, BlobId, Bucket, BucketHash, BucketSummary, Certificate, CertificateCopy, CertificateKey,
+    Credential, Epoch, List, Principal, Request, Response, StateHeader, Subject, Timestamp,
+    ValidatorIndex,
 };
 use certda_net::Transport;
 use certda_validator::Validator;
@@ -178,7 +178,7 @@ impl Forger {
                     let key = claim.get_key();
                     let timestamp = key.timestamp;
                     let epoch = (self.inventory.lock().get(&key)).map_or(epoch, |own| own.epoch);
-                    *confirmation = Some(CertificateTimes::new(network, timestamp, epoch));
+                    *confirmation = Some(CertificateCopy { timestamp, epoch });
                 }
             }
             (Request::GetSummaries { parent }, response) if has_inventory && parent.level > 0 => {

@@ -10,8 +10,8 @@ use crate::tuning::{
 };
 use crate::validator::Validator;
 use certda_core::{
-    AppId, BlobId, BlobProposal, FragmentAnswer, List, Refusal, Request, Response, Timestamp,
-    ValidatorIndex, VerifiedFragment,
+    AppId, BlobId, BlobProposal, FragmentAnswer, List, MAX_LIST_LENGTH, Refusal, Request, Response,
+    Timestamp, ValidatorIndex, VerifiedFragment,
 };
 use certda_net::{CallError, JobClass};
 use futures::future::join_all;
@@ -106,6 +106,22 @@ impl Validator {
     pub(crate) async fn is_promised_from(&self, blob_id: BlobId, timestamp: Timestamp) -> bool {
         let blob_ids = List(vec![blob_id]);
         (self.has_correct_claimant(&Request::GetPromises { blob_ids }, timestamp)).await
+    }
+
+    /// Whether the validators' claims leave it possible that one of `blob_ids` has `k` holders.
+    pub(crate) async fn may_any_have_enough_holders(&self, blob_ids: &[BlobId]) -> bool {
+        let required_count = self.network.thresholds().data_fragment_count();
+        let is_proven = |holders: &[ValidatorIndex]| holders.len() >= required_count;
+        for chunk in blob_ids.chunks(MAX_LIST_LENGTH) {
+            let blobs = Vec::from_iter(chunk.iter().map(|blob_id| (*blob_id, None)));
+            let claims = (self.collect_promises(&blobs, is_proven, PollRole::Completer)).await;
+            let is_short =
+                |holders: &Vec<_>| self.is_short_of_holders(claims.answer_count, holders.len());
+            if !claims.holders.iter().all(is_short) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Whether `k` validators answer `request`, which names one blob, with `min_timestamp` or later.

@@ -5,8 +5,9 @@
 use crate::completion::is_covered;
 use crate::validator::Validator;
 use certda_core::{
-    AcceptedCertificate, Certificate, CertificateClaim, CertificateCopies, CertificateTimes, Epoch,
-    EpochAnswers, List, MAX_LIST_LENGTH, Network, OldCertificate, Refusal, Request, Response,
+    AcceptedCertificate, Certificate, CertificateClaim, CertificateCopies, CertificateCopy,
+    CertificateTimes, Epoch, EpochAnswers, List, MAX_LIST_LENGTH, Network, OldCertificate, Refusal,
+    Request, Response,
 };
 use certda_net::JobClass;
 use certda_store::{Store, StoreError};
@@ -36,19 +37,21 @@ struct Tally {
     copies: CertificateCopies,
 }
 
-/// The times of the certificate with which `store` answers `claim`.
-fn read_stored_times(
+/// The certificate with which `store` answers `claim`.
+fn read_stored_copy(
     store: &Store,
     network: &Network,
     claim: &CertificateClaim,
-) -> Result<Option<CertificateTimes>, StoreError> {
+) -> Result<Option<CertificateCopy>, StoreError> {
     let key = claim.get_key();
-    let compute_times = |own: Certificate| CertificateTimes::from_certificate(network, &own);
+    let describe_copy = |own: Certificate| CertificateCopy::from_certificate(&own);
     // The index has no epochs, and a certificate takes a disk read.
     let stored = match network.has_retention_changed() {
-        true => store.read_certificate(&key)?.map(compute_times),
-        false => (store.contains_certificate(&key)?)
-            .then(|| CertificateTimes::new(network, key.timestamp, Epoch::FIRST)),
+        true => store.read_certificate(&key)?.map(describe_copy),
+        false => (store.contains_certificate(&key)?).then_some(CertificateCopy {
+            timestamp: key.timestamp,
+            epoch: Epoch::FIRST,
+        }),
     };
     let (None, CertificateClaim::Expired { header, .. }) = (stored, claim) else {
         return Ok(stored);
@@ -57,7 +60,7 @@ fn read_stored_times(
     let reaches_sequence = |last: &Certificate| {
         (last.subject.state_header()).is_some_and(|own| own.sequence >= header.sequence)
     };
-    Ok(last_expired.filter(reaches_sequence).map(compute_times))
+    Ok(last_expired.filter(reaches_sequence).map(describe_copy))
 }
 
 impl Validator {
@@ -70,13 +73,13 @@ impl Validator {
             CertificateClaim::Head { header, .. } => {
                 let state = self.log.lock_app(header.app_id);
                 let head = (state.head.as_ref()).filter(|_| state.head_header() == Some(header));
-                head.map(|head| CertificateTimes::from_certificate(&network, head))
+                head.map(CertificateCopy::from_certificate)
             }
             _ => None,
         }));
         let read = move |store: &Store| {
             (claims.iter().zip(heads))
-                .map(|(claim, head)| Ok(read_stored_times(store, &network, claim)?.or(head)))
+                .map(|(claim, head)| Ok(read_stored_copy(store, &network, claim)?.or(head)))
                 .collect()
         };
         let confirmations = self.run_on_store(JobClass::Read, read).await?;
@@ -178,10 +181,11 @@ impl Validator {
             tokio::select! {
                 biased;
                 answer = calls.next() => match answer {
-                    Some((peer, Ok(Response::Confirmations(List(mut confirmations)))))
-                        if confirmations.len() == tallies.len() =>
+                    Some((peer, Ok(Response::Confirmations(List(copies)))))
+                        if copies.len() == tallies.len() =>
                     {
-                        self.count_confirmations(&mut tallies, &mut confirmations);
+                        let confirmations =
+                            self.count_confirmations(answers.network(), &mut tallies, copies);
                         if answers.insert_answer(peer, confirmations).is_err() {
                             break;
                         }
@@ -202,38 +206,46 @@ impl Validator {
     /// a head that under `2f + 1` validators hold with different timestamps would never reach the others.
     fn count_confirmations(
         &self,
+        network: &Network,
         tallies: &mut [Tally],
-        confirmations: &mut [Option<CertificateTimes>],
-    ) {
+        copies: Vec<Option<CertificateCopy>>,
+    ) -> Vec<Option<CertificateTimes>> {
         let agreed_time = self.get_agreed_time();
-        for (tally, confirmation) in tallies.iter_mut().zip(confirmations) {
-            let Some(times) = confirmation else { continue };
+        let count_copy = |(tally, copy): (&mut Tally, Option<CertificateCopy>)| {
+            let mut times = copy?.compute_times(network);
             if tally.is_expired
                 && (self.is_expired(times.timestamp) || Some(times.expires_at) < agreed_time)
             {
-                *times = tally.times;
+                times = tally.times;
             }
-            tally.copies.add_copy(*times);
-        }
+            tally.copies.add_copy(times);
+            Some(times)
+        };
+        tallies.iter_mut().zip(copies).map(count_copy).collect()
     }
 
     /// Whether a peer that lists one of the `unconfirmed` certificates may have data that this validator
     /// must restore. A true one is confirmed or superseded once its other signers have completed it.
+    ///
+    /// A state above the head only suspends its app (H6), since that app can keep it unconfirmed for ever.
+    /// Its blob is needed like any other, unless it cannot have `k` holders.
     pub(crate) async fn is_any_certificate_needed(
         &self,
-        mut unconfirmed: Vec<Certificate>,
+        unconfirmed: Vec<Certificate>,
     ) -> Result<bool, Refusal> {
-        unconfirmed.retain(|certificate| {
-            let state = self.log.lock_app(certificate.subject.app_id());
-            !state.is_new_head(certificate) && !self.is_certificate_expired(certificate)
-        });
-        if unconfirmed.is_empty() {
+        let (new_heads, others): (Vec<_>, Vec<_>) = (unconfirmed.into_iter())
+            .filter(|certificate| !self.is_certificate_expired(certificate))
+            .partition(|own| self.log.lock_app(own.subject.app_id()).is_new_head(own));
+        if new_heads.is_empty() && others.is_empty() {
             return Ok(false);
         }
         let network = self.network.get_latest();
-        let find_needed = move |store: &Store| {
-            for certificate in unconfirmed {
+        let find_lacking = move |store: &Store| {
+            let lacks_blob = |certificate: &Certificate| {
                 let status = store.get_blob_status(certificate.subject.blob_id())?;
+                Ok::<_, StoreError>(!is_covered(&network, &status, certificate.timestamp))
+            };
+            for certificate in others {
                 // With a retention, the stored certificate of a state can expire before this one.
                 let state = certificate.subject.state_header();
                 let lacks_state = match state.filter(|_| !network.has_expiry()) {
@@ -242,12 +254,17 @@ impl Validator {
                     }
                     None => false,
                 };
-                if lacks_state || !is_covered(&network, &status, certificate.timestamp) {
-                    return Ok(true);
+                if lacks_state || lacks_blob(&certificate)? {
+                    return Ok((true, Vec::new()));
                 }
             }
-            Ok(false)
+            let mut blob_ids = Vec::new();
+            for head in new_heads {
+                blob_ids.extend(lacks_blob(&head)?.then(|| head.subject.blob_id()));
+            }
+            Ok((false, blob_ids))
         };
-        self.run_on_store(JobClass::Read, find_needed).await
+        let (is_needed, blob_ids) = self.run_on_store(JobClass::Read, find_lacking).await?;
+        Ok(is_needed || self.may_any_have_enough_holders(&blob_ids).await)
     }
 }

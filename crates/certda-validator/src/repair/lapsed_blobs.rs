@@ -16,7 +16,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// How long such a blob delays `ready` if it is neither delivered nor ruled out.
+/// How long such a blob delays `ready` if it is neither delivered nor ruled out, once it has expired for readers.
 const READY_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds each map. A blob that does not fit is added after a later failure.
 const MAX_BLOB_COUNT: usize = 65_536;
@@ -106,7 +106,9 @@ impl Validator {
         for (certificate, holders) in certificates.into_iter().zip(claims.holders) {
             if self.is_short_of_holders(claims.answer_count, holders.len()) {
                 deleted.push(certificate);
-            } else if claims.answer_count >= self.network.thresholds().quorum() {
+            } else if claims.answer_count >= self.network.thresholds().quorum()
+                && self.is_certificate_expired(&certificate)
+            {
                 let key = (certificate.subject.stored_blob_id(), certificate.timestamp);
                 self.repair.lapsed_blobs.record_claims(key);
             }
@@ -129,6 +131,7 @@ impl Validator {
             for key in keys {
                 let mut certificates = read_certificates(store, key)?;
                 if certificates.iter().all(has_lapsed) {
+                    certificates.sort_by_key(|own| network.compute_expiry_time(own));
                     selected.extend(certificates.pop());
                 }
             }

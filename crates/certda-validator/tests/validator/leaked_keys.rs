@@ -94,7 +94,7 @@ async fn a_forged_header_does_not_become_the_last_expired_state() {
     });
     answer.last_expired =
         Some(certify_statement(&cluster.network, rival, expired.timestamp).into_inner());
-    let times = CertificateTimes::from_certificate(&cluster.network, &expired);
+    let copy = CertificateCopy::from_certificate(&expired);
     let has_liar_answered = AtomicBool::new(false);
     cluster.set_script(move |sender, receiver, request| match request {
         Request::GetStates { app_id, .. } if sender == RECOVERING && *app_id == header.app_id => {
@@ -107,7 +107,7 @@ async fn a_forged_header_does_not_become_the_last_expired_state() {
         }
         Request::ConfirmCertificates { claims } if receiver == LIAR => {
             Some(Response::Confirmations(List(vec![
-                Some(times);
+                Some(copy);
                 claims.0.len()
             ])))
         }
@@ -148,7 +148,7 @@ async fn a_true_head_is_not_stored_with_an_earlier_timestamp_or_another_retentio
     let longer = certify_statement(&unlimited, head.subject, head.timestamp).into_inner();
     let session = cluster.nodes[&RECOVERING].connect_peer(LIAR).await;
     for (offered, expected) in [(earlier, None), (longer, None), (head.clone(), Some(head))] {
-        *liar_times.lock() = Some(CertificateTimes::from_certificate(&unlimited, &offered));
+        *liar_times.lock() = Some(CertificateCopy::from_certificate(&offered));
         let app_id = offered.subject.app_id();
         call(&session, Request::from_certificate(offered)).await;
         let answer = read_first_state(&cluster, RECOVERING, app_id).await;

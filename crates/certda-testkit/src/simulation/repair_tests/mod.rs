@@ -42,6 +42,7 @@ mod returning_apps;
 mod revocations;
 mod saturation;
 mod scripted_responses;
+mod seat_turnover;
 mod segment_directories;
 mod slow_links;
 mod slow_votes;
