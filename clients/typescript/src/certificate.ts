@@ -1,9 +1,19 @@
 /** Offline verification of certificates, state links and the bytes of blobs. */
 
+import {
+  checkArray,
+  checkCertificate,
+  checkObject,
+  checkPredecessor,
+  checkStateCertificate,
+  parseBytes,
+  parseFile,
+  type Bytes,
+} from "./arguments.js";
 import { encodeBytes, encodeList, unwrapResult, type CoreResult } from "./core.js";
 import { VerificationError } from "./errors.js";
 import { hexToBytes, normalizeHash } from "./hex.js";
-import { sendNetworkRequest, type Network } from "./network.js";
+import { checkNetwork, sendNetworkRequest, type Network } from "./network.js";
 
 const ZERO_HASH = "00".repeat(32);
 /** Bounds the memory of one call of the module. A longer batch saves almost nothing. */
@@ -71,7 +81,7 @@ export function createCertificate(view: CertificateView): Certificate {
 }
 
 /** Verifies a certificate file, binary or hex. Throws a `VerificationError` if it is not valid. */
-export function verifyCertificate(network: Network, file: Uint8Array | string): Certificate {
+export function verifyCertificate(network: Network, file: Bytes | string): Certificate {
   const [result] = verifyBatch(network, [file]) as [CoreResult<CertificateView>];
   return createCertificate(unwrapResult(result));
 }
@@ -79,8 +89,9 @@ export function verifyCertificate(network: Network, file: Uint8Array | string): 
 /** Verifies `files` with shared pairings, and returns the certificate or the error of each. */
 export function verifyCertificates(
   network: Network,
-  files: readonly (Uint8Array | string)[],
+  files: readonly (Bytes | string)[],
 ): (Certificate | VerificationError)[] {
+  checkArray("files", files);
   const results = [];
   for (let start = 0; start < files.length; start += MAX_BATCH_LENGTH) {
     results.push(...verifyBatch(network, files.slice(start, start + MAX_BATCH_LENGTH)));
@@ -92,16 +103,16 @@ export function verifyCertificates(
   );
 }
 
-function verifyBatch(network: Network, files: readonly (Uint8Array | string)[]) {
-  const fields = [crypto.getRandomValues(new Uint8Array(32)), ...encodeList(files)];
+function verifyBatch(network: Network, files: readonly (Bytes | string)[]) {
+  const fields = [
+    crypto.getRandomValues(new Uint8Array(32)),
+    ...encodeList(Array.from(files, parseFile)),
+  ];
   return sendNetworkRequest(network, "verifyCertificates", fields) as CoreResult<CertificateView>[];
 }
 
 /** Like `verifyCertificate`, and requires that the subject is a state. */
-export function verifyStateCertificate(
-  network: Network,
-  file: Uint8Array | string,
-): StateCertificate {
+export function verifyStateCertificate(network: Network, file: Bytes | string): StateCertificate {
   return requireState(verifyCertificate(network, file));
 }
 
@@ -114,12 +125,17 @@ export function requireState({ subject, ...fields }: Certificate): StateCertific
 
 /** Whether `certificate` is of an epoch before the previous one, whose keys may have leaked. */
 export function isOldCertificate(network: Network, certificate: Certificate): boolean {
+  checkNetwork(network);
+  checkCertificate("certificate", certificate);
   return certificate.epoch + 1 < network.epoch;
 }
 
 /** Encodes `bytes` as a blob of `appId`, and returns its id. */
-export function computeBlobId(network: Network, appId: string, bytes: Uint8Array): string {
-  const fields = [hexToBytes(normalizeHash(appId)), ...encodeBytes(bytes)];
+export function computeBlobId(network: Network, appId: string, bytes: Bytes): string {
+  const fields = [
+    hexToBytes(normalizeHash("appId", appId)),
+    ...encodeBytes(parseBytes("bytes", bytes)),
+  ];
   return sendNetworkRequest(network, "computeBlobId", fields) as string;
 }
 
@@ -127,10 +143,11 @@ export function computeBlobId(network: Network, appId: string, bytes: Uint8Array
 export function verifyBlob(
   network: Network,
   subject: Pick<Subject, "appId" | "blobId">,
-  bytes: Uint8Array,
+  bytes: Bytes,
 ): void {
+  checkObject("subject", subject);
   const actual = computeBlobId(network, subject.appId, bytes);
-  const expected = normalizeHash(subject.blobId);
+  const expected = normalizeHash("blobId", subject.blobId);
   if (actual !== expected) {
     const message = `the bytes have blob id ${actual}, expected ${expected}`;
     throw new VerificationError("wrong_blob_id", message);
@@ -139,6 +156,7 @@ export function verifyBlob(
 
 /** The sequence that follows `head`: 0 if there is none. */
 export function getNextSequence(head: StateCertificate | undefined): bigint {
+  checkPredecessor("head", head);
   return head ? head.subject.sequence + 1n : 0n;
 }
 
@@ -147,6 +165,8 @@ export function verifyStateLink(
   previous: StateCertificate | undefined,
   next: StateCertificate,
 ): void {
+  checkPredecessor("previous", previous);
+  checkStateCertificate("next", next);
   const { appId, sequence, previousHeaderHash } = next.subject;
   const isLinked =
     appId === (previous ?? next).subject.appId &&

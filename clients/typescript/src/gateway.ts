@@ -1,5 +1,15 @@
 /** The HTTP client. It trusts no certificate, and no field of one, that it has not verified. */
 
+import {
+  checkCertificate,
+  checkInteger,
+  checkObject,
+  checkOptions,
+  checkPredecessor,
+  parseBytes,
+  parseSequence,
+  type Bytes,
+} from "./arguments.js";
 import { readFrameBatch } from "./block-frames.js";
 import {
   computeBlobId,
@@ -91,13 +101,13 @@ export class GatewayClient {
     return this.#verifier.updateNetwork();
   }
 
-  async postBlob(appId: string, bytes: Uint8Array): Promise<Certificate> {
+  async postBlob(appId: string, bytes: Bytes): Promise<Certificate> {
     const { body, blobId } = await this.#uploadBlob(`${buildAppPath(appId)}/blobs`, appId, bytes);
     const certificate = await this.#verifier.verifyCertificate(extractCertificate(body));
     if (certificate.subject.kind === "invalid_encoding") {
       throw new VerificationError("wrong_subject", "expected a blob, found invalid_encoding");
     }
-    checkField("app id", certificate.subject.appId, normalizeHash(appId));
+    checkField("app id", certificate.subject.appId, normalizeHash("appId", appId));
     checkField("blob id", certificate.subject.blobId, blobId);
     return certificate;
   }
@@ -106,12 +116,12 @@ export class GatewayClient {
   async postBlock(
     appId: string,
     sequence: number | bigint,
-    bytes: Uint8Array,
+    bytes: Bytes,
     stateRoot: string,
     options: WriteOptions = {},
   ): Promise<StateCertificate> {
-    const root = normalizeHash(stateRoot);
-    const path = `${buildAppPath(appId)}/blocks/${sequence}?state_root=${root}${formatPrecondition("&", options)}`;
+    const root = normalizeHash("stateRoot", stateRoot);
+    const path = `${buildAppPath(appId)}/blocks/${parseSequence("sequence", sequence)}?state_root=${root}${formatPrecondition("&", options)}`;
     const { body, blobId } = await this.#uploadBlob(path, appId, bytes);
     const certificate = await this.#verifyState(extractCertificate(body), appId, sequence);
     checkField("state root", certificate.subject.stateRoot, root);
@@ -126,10 +136,14 @@ export class GatewayClient {
     stateRoot: string,
     options: WriteOptions = {},
   ): Promise<StateCertificate> {
+    checkCertificate("blob", blob);
     const { appId, blobId } = blob.subject;
-    const root = normalizeHash(stateRoot);
-    const json = JSON.stringify({ blob_certificate: bytesToHex(blob.bytes), state_root: root });
-    const path = `${buildAppPath(appId)}/states/${sequence}${formatPrecondition("?", options)}`;
+    const root = normalizeHash("stateRoot", stateRoot);
+    const json = JSON.stringify({
+      blob_certificate: bytesToHex(parseBytes("blob.bytes", blob.bytes)),
+      state_root: root,
+    });
+    const path = `${buildAppPath(appId)}/states/${parseSequence("sequence", sequence)}${formatPrecondition("?", options)}`;
     const { body } = await this.#sendRequest(path, { content: json });
     const certificate = await this.#verifyState(extractCertificate(body), appId, sequence);
     checkField("state root", certificate.subject.stateRoot, root);
@@ -157,7 +171,8 @@ export class GatewayClient {
    * enough to encode them, so they are then the gateway's word.
    */
   async getBlob(blob: string | Pick<Subject, "appId" | "blobId">): Promise<Uint8Array> {
-    const blobId = normalizeHash(typeof blob === "string" ? blob : blob.blobId);
+    if (typeof blob !== "string") checkObject("a blob that is not an id", blob);
+    const blobId = normalizeHash("blobId", typeof blob === "string" ? blob : blob.blobId);
     const { body } = await this.#sendRead(`/v1/blobs/${blobId}`, this.#getBlobLimit());
     if (typeof blob !== "string") verifyBlob(this.network, blob, body);
     return body;
@@ -168,14 +183,18 @@ export class GatewayClient {
     sequence: number | bigint,
     options: ReadOptions = {},
   ): Promise<Block> {
-    const { headers, body } = await this.#sendRead(`${buildAppPath(appId)}/blocks/${sequence}`, {
-      ...options,
-      ...this.#getBlobLimit(),
-    });
+    const { headers, body } = await this.#sendRead(
+      `${buildAppPath(appId)}/blocks/${parseSequence("sequence", sequence)}`,
+      {
+        ...parseReadOptions(options),
+        ...this.#getBlobLimit(),
+      },
+    );
     const certificate = await this.#verifyState(
       headers.get("certda-certificate") ?? "",
       appId,
       sequence,
+      options.signal,
     );
     verifyBlob(this.network, certificate.subject, body);
     return { certificate, bytes: body };
@@ -186,8 +205,11 @@ export class GatewayClient {
     sequence: number | bigint,
     options: ReadOptions = {},
   ): Promise<StateCertificate> {
-    const { body } = await this.#sendRead(`${buildAppPath(appId)}/states/${sequence}`, options);
-    return this.#verifyState(extractCertificate(body), appId, sequence);
+    const { body } = await this.#sendRead(
+      `${buildAppPath(appId)}/states/${parseSequence("sequence", sequence)}`,
+      parseReadOptions(options),
+    );
+    return this.#verifyState(extractCertificate(body), appId, sequence, options.signal);
   }
 
   /**
@@ -200,8 +222,10 @@ export class GatewayClient {
     offset: number,
     length: number,
   ): Promise<ProvenRange> {
+    checkInteger("offset", offset);
+    checkInteger("length", length);
     const query = new URLSearchParams({ offset: String(offset), length: String(length) });
-    const path = `${buildAppPath(appId)}/blocks/${sequence}/range-proof?${query.toString()}`;
+    const path = `${buildAppPath(appId)}/blocks/${parseSequence("sequence", sequence)}/range-proof?${query.toString()}`;
     const range = await this.#verifier.verifyRangeProof((await this.#sendRequest(path)).body);
     checkState(range.certificate, appId, sequence);
     if (range.offset !== offset || range.bytes.length !== length) {
@@ -219,6 +243,7 @@ export class GatewayClient {
 
   /** Yields every app in ascending order of id, with one request for each `pageSize` apps. */
   async *listApps(pageSize = 100): AsyncGenerator<App> {
+    checkInteger("pageSize", pageSize, 1);
     const query = new URLSearchParams({ limit: String(pageSize) });
     for (;;) {
       const { body } = await this.#sendRequest(`/v1/apps?${query.toString()}`);
@@ -227,6 +252,9 @@ export class GatewayClient {
         throw new VerificationError("malformed", "the response has no list of apps");
       }
       const files = page.apps.flatMap(({ head }) => (head ? [head.certificate] : []));
+      if (!files.every((file: unknown) => typeof file === "string")) {
+        throw new VerificationError("malformed", "a head of the response has no certificate");
+      }
       const heads = (await this.#verifier.verifyBatch(files)).values();
       for (const { app_id: appId, quota, head, ...app } of page.apps) {
         yield {
@@ -252,7 +280,15 @@ export class GatewayClient {
 
   /** Yields the blocks that follow `after`, or all, up to the present head. Verifies each link. */
   async *replayBlocks(appId: string, after?: StateCertificate): AsyncGenerator<Block> {
+    checkStart(appId, after);
     const head = await this.getHead(appId);
+    if (after) {
+      if (getNextSequence(head) < getNextSequence(after)) {
+        const message = `the gateway has ${getNextSequence(head)} states, and the replay resumes after sequence ${after.subject.sequence}`;
+        throw new VerificationError("broken_link", message);
+      }
+      if (head) checkHead({ certificate: after }, head);
+    }
     if (!head) return;
     const lastSequence = head.subject.sequence;
     let previous = after;
@@ -277,6 +313,7 @@ export class GatewayClient {
     after?: StateCertificate,
     options: FollowOptions = {},
   ): AsyncGenerator<Block, never> {
+    checkStart(appId, after);
     const position = { previous: after };
     return followWithRetries(() => this.#awaitBlocks(appId, position, options.signal), options);
   }
@@ -324,6 +361,7 @@ export class GatewayClient {
         const batch = await readFrameBatch(response, this.network.maxStoredBlobBytes);
         const results = await this.#verifier.verifyBatch(
           batch.frames.map((frame) => frame.certificate),
+          signal,
         );
         for (const [index, { bytes }] of batch.frames.entries()) {
           const certificate = checkState(requireValid(results[index]), appId);
@@ -341,14 +379,19 @@ export class GatewayClient {
   }
 
   /** Encodes after the response, so that a refusal costs no time, and from a copy that cannot change. */
-  async #uploadBlob(path: string, appId: string, bytes: Uint8Array) {
-    const content = new Uint8Array(bytes);
+  async #uploadBlob(path: string, appId: string, bytes: Bytes) {
+    const content = parseBytes("bytes", bytes).slice();
     const { body } = await this.#sendRequest(path, { content });
     return { body, blobId: computeBlobId(this.network, appId, content) };
   }
 
-  async #verifyState(file: string, appId: string, sequence?: number | bigint) {
-    return checkState(await this.#verifier.verifyCertificate(file), appId, sequence);
+  async #verifyState(
+    file: string,
+    appId: string,
+    sequence?: number | bigint,
+    signal?: AbortSignal,
+  ) {
+    return checkState(await this.#verifier.verifyCertificate(file, signal), appId, sequence);
   }
 
   #getBlobLimit(): RequestOptions {
@@ -367,7 +410,7 @@ export class GatewayClient {
 }
 
 /** With the links, this makes `head` confirm every earlier block, whatever its epoch. */
-function checkHead(block: Block, head: StateCertificate): Block {
+function checkHead<T extends Pick<Block, "certificate">>(block: T, head: StateCertificate): T {
   const { subject, subjectHash } = block.certificate;
   if (subject.sequence === head.subject.sequence && subjectHash !== head.subjectHash) {
     const message = `state ${subject.sequence} is ${subjectHash}, and the head is ${head.subjectHash}`;
@@ -376,18 +419,32 @@ function checkHead(block: Block, head: StateCertificate): Block {
   return block;
 }
 
+function checkStart(appId: string, after: StateCertificate | undefined): void {
+  checkPredecessor("after", after);
+  if (after) checkState(after, appId);
+}
+
+function parseReadOptions(options: ReadOptions): ReadOptions {
+  checkOptions(options, { waitMs: "number", signal: "AbortSignal" });
+  const { waitMs = 0, signal } = options;
+  if (!Number.isFinite(waitMs)) throw new RangeError(`waitMs must be finite, found ${waitMs}`);
+  return { waitMs, signal };
+}
+
 function ignoreNotFound(error: unknown): undefined {
   if (!(error instanceof GatewayError && error.reason === "not_found")) throw error;
   return undefined;
 }
 
-function formatPrecondition(separator: string, { previousStateRoot }: WriteOptions): string {
+function formatPrecondition(separator: string, options: WriteOptions): string {
+  checkObject("options", options);
+  const { previousStateRoot } = options;
   if (previousStateRoot === undefined) return "";
-  return `${separator}previous_state_root=${normalizeHash(previousStateRoot)}`;
+  return `${separator}previous_state_root=${normalizeHash("previousStateRoot", previousStateRoot)}`;
 }
 
 function buildAppPath(appId: string): string {
-  return `/v1/apps/${normalizeHash(appId)}`;
+  return `/v1/apps/${normalizeHash("appId", appId)}`;
 }
 
 interface JsonApp {

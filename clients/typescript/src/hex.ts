@@ -1,3 +1,4 @@
+import { checkType } from "./arguments.js";
 import { VerificationError } from "./errors.js";
 
 export function bytesToHex(bytes: Uint8Array): string {
@@ -19,10 +20,11 @@ export function hexToBytes(digits: string): Uint8Array {
  * The form in which this package returns ids and roots: lower-case hex without a prefix. Takes
  * either case, an optional `0x` prefix, and outer whitespace or a byte order mark.
  */
-export function normalizeHash(text: string): string {
+export function normalizeHash(name: string, text: string): string {
+  checkType(name, text, "string");
   const digits = text.trim().toLowerCase().replace(/^0x/, "");
   if (!/^[0-9a-f]{64}$/.test(digits)) {
-    const message = `expected 32 bytes of hex, found "${text.slice(0, 80)}"`;
+    const message = `expected 32 bytes of hex for ${name}, found "${text.slice(0, 80)}"`;
     throw new VerificationError("malformed", message);
   }
   return digits;

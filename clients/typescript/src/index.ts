@@ -1,3 +1,4 @@
+export type { Bytes } from "./arguments.js";
 export {
   computeBlobId,
   getNextSequence,

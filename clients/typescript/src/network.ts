@@ -1,5 +1,6 @@
 /** The network file: a verifier's only trusted input. */
 
+import { checkArray, checkObject, checkType, parseFile, type Bytes } from "./arguments.js";
 import { encodeBytes, encodeList, encodeU32, getCore, type REQUEST_TAGS } from "./core.js";
 
 /** The verified committees of all epochs up to `epoch`. It never changes. */
@@ -25,8 +26,9 @@ export interface Network {
 type NetworkView = Omit<Network, "retentionMs"> & { handle: number; retentionMs: number | null };
 
 /** Checks one signature for each validator and each amendment, so parse once and keep the result. */
-export function parseNetwork(text: string): Network {
-  return createNetwork(getCore().sendRequest("parseNetwork", encodeBytes(text)) as NetworkView);
+export function parseNetwork(file: Bytes | string): Network {
+  const fields = encodeBytes(parseFile(file));
+  return createNetwork(getCore().sendRequest("parseNetwork", fields) as NetworkView);
 }
 
 /**
@@ -34,8 +36,15 @@ export function parseNetwork(text: string): Network {
  * of a known epoch changes nothing, and fails with `conflicting_amendment` if it differs.
  */
 export function applyAmendments(network: Network, amendments: readonly string[]): Network {
-  const view = sendNetworkRequest(network, "applyAmendments", encodeList(amendments));
+  checkArray("amendments", amendments);
+  const fields = encodeList(Array.from(amendments, parseFile));
+  const view = sendNetworkRequest(network, "applyAmendments", fields);
   return createNetwork(view as NetworkView);
+}
+
+export function checkNetwork(network: Network): void {
+  checkObject("network", network);
+  checkType("network.toml", network.toml, "string");
 }
 
 /** Parses `network` again if it is a copy, as in a worker, or if the instance has been replaced. */
@@ -44,6 +53,7 @@ export function sendNetworkRequest(
   name: keyof typeof REQUEST_TAGS,
   fields: readonly Uint8Array[],
 ): unknown {
+  checkNetwork(network);
   const core = getCore();
   let handle = core.handles.get(network);
   if (handle === undefined) {

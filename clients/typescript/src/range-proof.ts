@@ -1,5 +1,6 @@
 /** Offline verification of range proofs. */
 
+import { parseFile, type Bytes } from "./arguments.js";
 import { createCertificate, type Certificate, type CertificateView } from "./certificate.js";
 import { encodeBytes } from "./core.js";
 import { hexToBytes } from "./hex.js";
@@ -28,8 +29,12 @@ interface RangeView extends Pick<ProvenRange, "blobSize" | "offset"> {
  * Verifies a range proof file, binary or hex. Throws a `VerificationError` if it is not valid.
  * A range proof also verifies for an invalid encoding, whose bytes no reader can get.
  */
-export function verifyRangeProof(network: Network, file: Uint8Array | string): ProvenRange {
-  const view = sendNetworkRequest(network, "verifyRangeProof", encodeBytes(file)) as RangeView;
+export function verifyRangeProof(network: Network, file: Bytes | string): ProvenRange {
+  const view = sendNetworkRequest(
+    network,
+    "verifyRangeProof",
+    encodeBytes(parseFile(file)),
+  ) as RangeView;
   return {
     ...view,
     certificate: createCertificate(view.certificate),

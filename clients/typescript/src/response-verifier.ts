@@ -1,5 +1,6 @@
 /** Verifies a gateway's certificates, and follows the amendments that they need. */
 
+import { checkOptions } from "./arguments.js";
 import {
   isOldCertificate,
   requireState,
@@ -9,8 +10,9 @@ import {
 } from "./certificate.js";
 import { VerificationError } from "./errors.js";
 import { normalizeHash } from "./hex.js";
-import { applyAmendments, type Network } from "./network.js";
+import { applyAmendments, checkNetwork, type Network } from "./network.js";
 import { verifyRangeProof, type ProvenRange } from "./range-proof.js";
+import { waitUnlessAborted } from "./retry.js";
 import { parseJsonObject, type Transport } from "./transport.js";
 
 export interface VerifierOptions {
@@ -33,6 +35,8 @@ export class ResponseVerifier {
   #lastUpdate: Promise<unknown> = Promise.resolve();
 
   constructor(transport: Transport, options: VerifierOptions) {
+    checkOptions(options, { onAmendment: "function", rejectOldCertificates: "boolean" });
+    checkNetwork(options.network);
     this.#transport = transport;
     this.#options = options;
     this.#network = options.network;
@@ -48,20 +52,23 @@ export class ResponseVerifier {
     return this.#network;
   }
 
-  /** Returns the certificate or the error of each file. */
-  async verifyBatch(files: (Uint8Array | string)[]): Promise<(Certificate | VerificationError)[]> {
+  /** Returns the certificate or the error of each file. `signal` ends a wait for amendments. */
+  async verifyBatch(
+    files: (Uint8Array | string)[],
+    signal?: AbortSignal,
+  ): Promise<(Certificate | VerificationError)[]> {
     for (;;) {
       const network = this.#network;
       const results = verifyCertificates(network, files);
-      if (results.some(isUnknownEpoch) && (await this.#advanceEpoch(network))) continue;
+      if (results.some(isUnknownEpoch) && (await this.#advanceEpoch(network, signal))) continue;
       return results.map((result) =>
         result instanceof VerificationError ? result : (this.#findEpochError(result) ?? result),
       );
     }
   }
 
-  async verifyCertificate(file: string): Promise<Certificate> {
-    return requireValid((await this.verifyBatch([file]))[0]);
+  async verifyCertificate(file: string, signal?: AbortSignal): Promise<Certificate> {
+    return requireValid((await this.verifyBatch([file], signal))[0]);
   }
 
   async verifyRangeProof(file: Uint8Array): Promise<ProvenRange> {
@@ -86,7 +93,7 @@ export class ResponseVerifier {
   }
 
   /** Fetches one page, unless another call has. Returns whether the epoch is now after `known`'s. */
-  async #advanceEpoch(known: Network): Promise<boolean> {
+  async #advanceEpoch(known: Network, signal?: AbortSignal): Promise<boolean> {
     const update = this.#lastUpdate.then(async () => {
       if (this.#network !== known) return;
       const network = applyAmendments(known, await this.#fetchAmendments(known.epoch));
@@ -95,7 +102,8 @@ export class ResponseVerifier {
       this.#network = network;
     });
     this.#lastUpdate = update.catch(() => undefined);
-    await update;
+    // Other calls share the update, so `signal` does not cancel its request.
+    await waitUnlessAborted(update, signal);
     return this.#network !== known;
   }
 
@@ -127,7 +135,7 @@ export function checkState(
   sequence?: number | bigint,
 ): StateCertificate {
   const state = requireState(certificate);
-  checkField("app id", state.subject.appId, normalizeHash(appId));
+  checkField("app id", state.subject.appId, normalizeHash("appId", appId));
   if (sequence !== undefined) checkField("sequence", state.subject.sequence, BigInt(sequence));
   return state;
 }

@@ -1,5 +1,6 @@
 /** The reconnection of a follower. */
 
+import { checkOptions } from "./arguments.js";
 import { GatewayError } from "./errors.js";
 
 const MIN_DELAY_MS = 100;
@@ -15,8 +16,10 @@ export interface FollowOptions {
 /** Runs `follow` until it fails with an error that is not retryable. It must resume by itself. */
 export async function* followWithRetries<T>(
   follow: () => AsyncGenerator<T>,
-  { signal, onRetry }: FollowOptions,
+  options: FollowOptions,
 ): AsyncGenerator<T, never> {
+  checkOptions(options, { signal: "AbortSignal", onRetry: "function" });
+  const { signal, onRetry } = options;
   for (let delayMs = MIN_DELAY_MS; ; delayMs = Math.min(2 * delayMs, MAX_DELAY_MS)) {
     const startTimeMs = performance.now();
     try {
@@ -35,14 +38,26 @@ export async function* followWithRetries<T>(
 }
 
 async function sleep(durationMs: number, signal: AbortSignal | undefined): Promise<void> {
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  try {
+    await waitUnlessAborted(
+      new Promise((resolve) => (timer = setTimeout(resolve, durationMs))),
+      signal,
+    );
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+/** Throws the reason of `signal` as soon as that is aborted. */
+export async function waitUnlessAborted(
+  promise: Promise<unknown>,
+  signal: AbortSignal | undefined,
+): Promise<void> {
   signal?.throwIfAborted();
-  await new Promise<void>((resolve) => {
-    const finish = () => {
-      clearTimeout(timer);
-      signal?.removeEventListener("abort", finish);
-      resolve();
-    };
-    const timer = setTimeout(finish, durationMs);
-    signal?.addEventListener("abort", finish);
+  await new Promise((resolve, reject) => {
+    signal?.addEventListener("abort", resolve);
+    void promise.then(resolve, reject).then(() => signal?.removeEventListener("abort", resolve));
   });
+  signal?.throwIfAborted();
 }

@@ -1,5 +1,12 @@
 /** Follows `GET /v1/events`, and checks that each app's states arrive once and without a gap. */
 
+import {
+  checkArray,
+  checkObject,
+  checkOptions,
+  checkStateCertificate,
+  parseSequence,
+} from "./arguments.js";
 import { requireState, type StateCertificate } from "./certificate.js";
 import { GatewayError, VerificationError } from "./errors.js";
 import { EventParser, type ServerEvent } from "./event-parser.js";
@@ -7,6 +14,9 @@ import { normalizeHash } from "./hex.js";
 import { requireValid, type ResponseVerifier } from "./response-verifier.js";
 import type { FollowOptions } from "./retry.js";
 import { extractCertificate, parseJsonObject, type Transport } from "./transport.js";
+
+/** Bounds the memory that unverified `expired` events take. Beyond it, `onExpired` may repeat. */
+const MAX_EXPIRED_APP_COUNT = 100_000;
 
 /** An app id starts after the app's present head, and a certificate after that state. */
 export type AppStart = string | StateCertificate | { appId: string; fromSequence: number | bigint };
@@ -37,6 +47,8 @@ export class StateFollower {
   readonly #path: string;
   /** Undefined for a chosen app without a start and without a state so far. */
   readonly #positions = new Map<string, Position | undefined>();
+  /** The sequence after the last reported expiry of each app without a position. */
+  readonly #expiredEnds = new Map<string, bigint>();
   #lastEventId: string | undefined;
 
   constructor(
@@ -44,6 +56,11 @@ export class StateFollower {
     readonly verifier: ResponseVerifier,
     readonly options: FollowStatesOptions,
   ) {
+    checkOptions(options, { sinceMs: "number", onExpired: "function" });
+    if (options.apps !== undefined) checkArray("apps", options.apps);
+    if (!Number.isFinite(options.sinceMs ?? 0)) {
+      throw new RangeError(`sinceMs must be finite, found ${String(options.sinceMs)}`);
+    }
     if (options.apps?.length === 0) throw new RangeError("apps is empty; omit it for all apps");
     const query = new URLSearchParams();
     for (const start of options.apps ?? []) {
@@ -67,7 +84,7 @@ export class StateFollower {
       for (let chunk; (chunk = await response.readChunk());) {
         const events = parser.parseChunk(chunk);
         const files = events.filter(isState).map(({ data }) => extractCertificate(data));
-        const results = (await this.verifier.verifyBatch(files)).values();
+        const results = (await this.verifier.verifyBatch(files, this.options.signal)).values();
         for (const event of events) {
           if (isState(event)) {
             const certificate = requireState(requireValid(results.next().value));
@@ -101,15 +118,21 @@ export class StateFollower {
   }
 
   #skipRange({ appId, lastSequence, ...range }: ExpiredRange): void {
-    const firstSequence = this.#positions.get(appId)?.nextSequence ?? range.firstSequence;
+    const firstSequence =
+      this.#positions.get(appId)?.nextSequence ??
+      this.#expiredEnds.get(appId) ??
+      range.firstSequence;
     if (lastSequence < firstSequence) return;
     if (!this.options.onExpired) {
       const message = `states ${firstSequence} to ${lastSequence} of app ${appId} have expired`;
       throw new GatewayError(410, "expired", message);
     }
     this.options.onExpired({ appId, firstSequence, lastSequence });
-    // An unverified event adds no entry.
-    if (this.#positions.has(appId)) this.#positions.set(appId, { nextSequence: lastSequence + 1n });
+    if (this.#positions.has(appId)) {
+      this.#positions.set(appId, { nextSequence: lastSequence + 1n });
+    } else if (this.#expiredEnds.has(appId) || this.#expiredEnds.size < MAX_EXPIRED_APP_COUNT) {
+      this.#expiredEnds.set(appId, lastSequence + 1n);
+    }
   }
 }
 
@@ -118,10 +141,15 @@ function isState({ name, data }: ServerEvent): boolean {
 }
 
 function parseStart(start: AppStart): [string, Position | undefined] {
-  if (typeof start === "string") return [normalizeHash(start), undefined];
+  if (typeof start === "string") return [normalizeHash("an entry of apps", start), undefined];
+  checkObject("an entry of apps that is not a string", start);
   if ("fromSequence" in start) {
-    return [normalizeHash(start.appId), { nextSequence: BigInt(start.fromSequence) }];
+    return [
+      normalizeHash("appId", start.appId),
+      { nextSequence: parseSequence("fromSequence", start.fromSequence) },
+    ];
   }
+  checkStateCertificate("an entry of apps", start);
   const { appId, sequence } = start.subject;
   return [appId, { nextSequence: sequence + 1n, headerHash: start.subjectHash }];
 }
@@ -132,7 +160,7 @@ function parseExpiredRange(data: string): ExpiredRange {
     throw new VerificationError("malformed", "an expired event lacks its app id or its range");
   }
   return {
-    appId: normalizeHash(appId),
+    appId: normalizeHash("appId", appId),
     firstSequence: BigInt(first as number),
     lastSequence: BigInt(last as number),
   };

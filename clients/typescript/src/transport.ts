@@ -1,8 +1,11 @@
 /** HTTP requests to a gateway, with a timeout and a size limit. */
 
+import { checkOptions, checkType } from "./arguments.js";
 import { GatewayError, VerificationError } from "./errors.js";
 
 const DEFAULT_TIMEOUT_MS = 120_000;
+/** `setTimeout` fires at once for a longer delay. This one is almost 25 days. */
+const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
 const MAX_JSON_BYTES = 16 << 20;
 
 export interface TransportOptions {
@@ -30,6 +33,11 @@ export class Transport {
   readonly #options: TransportOptions;
 
   constructor(options: TransportOptions) {
+    checkOptions(options, { token: "string", timeoutMs: "number" });
+    checkType("url", options.url, "string");
+    if (options.timeoutMs !== undefined && !(options.timeoutMs > 0)) {
+      throw new RangeError(`timeoutMs must be above 0, found ${options.timeoutMs}`);
+    }
     this.#options = options;
   }
 
@@ -50,7 +58,11 @@ export class Transport {
       headers,
       body: content as BodyInit | undefined,
     });
-    const response = new ResponseReader(url, timeoutMs + waitMs, options);
+    const response = new ResponseReader(
+      url,
+      Math.min(timeoutMs + waitMs, MAX_TIMER_DELAY_MS),
+      options,
+    );
     const status = await response.fetchHeaders(request);
     if (status === 200) return response;
     throw parseError(status, await response.readToEnd(MAX_JSON_BYTES));

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { createServer, type IncomingMessage } from "node:http";
+import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
@@ -37,8 +37,11 @@ function encodeFrame({ sequence, certificate, bytes }: SyntheticState): Uint8Arr
 
 interface Scenario {
   states?: SyntheticState[];
-  head?: SyntheticState;
+  /** `null` if the app has no state. */
+  head?: SyntheticState | null;
   amendments?: string[];
+  /** Replaces the response with the amendments. */
+  onAmendmentRequest?: (response: ServerResponse) => void;
   /** Cuts each response of the block stream after this many bytes. */
   maxStreamBytes?: number;
   /** The body of each connection to the event stream. */
@@ -55,12 +58,17 @@ async function startGateway(
     const { pathname, searchParams } = new URL(request.url ?? "", "http://127.0.0.1");
     const state = states[Number(pathname.split("/").at(-1))];
     if (pathname === "/v1/amendments") {
+      if (scenario.onAmendmentRequest) {
+        scenario.onAmendmentRequest(response);
+        return;
+      }
       const start = Number(searchParams.get("after_epoch"));
       response.end(JSON.stringify({ amendments: amendments.slice(start, start + 1) }));
     } else if (pathname === "/v1/events") {
       response.end(scenario.getEvents?.(request));
     } else if (pathname.endsWith("/head")) {
-      response.end(formatState(head));
+      if (head) response.end(formatState(head));
+      else response.writeHead(404).end(JSON.stringify({ error: { reason: "not_found" } }));
     } else if (pathname.endsWith("/blocks")) {
       const frames = states.slice(Number(searchParams.get("from"))).map(encodeFrame);
       response.end(concatBytes(...frames).subarray(0, scenario.maxStreamBytes));
@@ -226,4 +234,61 @@ test("a response that stalls or exceeds its limit fails", async (context) => {
   const timeout = { reason: "unreachable", isRetryable: true, message: /within 100 ms/ };
   await assert.rejects(new GatewayClient({ ...options, timeoutMs: 100 }).getHead(APP_ID), timeout);
   await assert.rejects(new GatewayClient(options).getState(APP_ID, 0), /exceeds 16777216 bytes/);
+});
+
+test("a resumed replay fails unless its start is on the chain of the head", async (context) => {
+  const verifyState = ({ certificate }: SyntheticState) =>
+    verifyStateCertificate(synthetic.network, certificate);
+  const forged = synthetic.certifyState(APP_ID, getState(4), Uint8Array.of(99), 0);
+  const ofOtherApp = synthetic.certifyState("08".repeat(32), getState(4), Uint8Array.of(99));
+  for (const [after, head, expected] of [
+    [getState(5), getState(5), []],
+    [forged, getState(5), ["broken_link"]],
+    [forged, getState(4), ["broken_link"]],
+    [forged, null, ["broken_link"]],
+    [ofOtherApp, getState(5), ["wrong_subject"]],
+  ] as const) {
+    const client = await startGateway(context, { head });
+    assert.deepEqual(
+      await collectSequences(client.replayBlocks(APP_ID, verifyState(after))),
+      expected,
+    );
+  }
+});
+
+test("a signal ends a follower that waits for amendments", { timeout: 60_000 }, async (context) => {
+  const followers = [
+    (client: GatewayClient, signal: AbortSignal) => client.followStates({ signal }),
+    (client: GatewayClient, signal: AbortSignal) =>
+      client.followBlocks(APP_ID, undefined, { signal }),
+  ];
+  for (const follow of followers) {
+    const controller = new AbortController();
+    const client = await startGateway(context, {
+      states: [synthetic.certifyState(APP_ID, undefined, Uint8Array.of(0))],
+      getEvents: () => formatEvent(getState(5)),
+      onAmendmentRequest: (response) => {
+        context.after(() => response.destroy());
+        controller.abort();
+      },
+    });
+    await assert.rejects(follow(client, controller.signal).next(), { name: "AbortError" });
+  }
+});
+
+test("a resumed stream of all apps reports each expired state once", async (context) => {
+  const formatRange = (lastSequence: number) =>
+    `event: expired\ndata: ${JSON.stringify({ app_id: APP_ID, first_sequence: 0, last_sequence: lastSequence })}\n\n`;
+  const bodies = [formatRange(1), formatRange(1), formatRange(3) + formatEvent(getState(4))];
+  const client = await startGateway(context, { getEvents: () => bodies.shift() ?? "" });
+  const ranges: bigint[][] = [];
+  const states = client.followStates({
+    onExpired: (range) => ranges.push([range.firstSequence, range.lastSequence]),
+  });
+  assert.equal((await states.next()).value.subject.sequence, 4n);
+  await states.return(undefined as never);
+  assert.deepEqual(ranges, [
+    [0n, 1n],
+    [2n, 3n],
+  ]);
 });

@@ -1,5 +1,6 @@
 /**
- * Replays a ledger and recomputes every state root. Exits with 5 at the first fraud.
+ * Replays a ledger and recomputes every state root. Exits with 5 at the first fraud, and with 4 if
+ * the app has no block.
  *
  * Validators certify that a block is stored and that its root is the only one at its sequence.
  * Whether the root is true is for auditors to find out.
@@ -10,6 +11,7 @@ import { parseArgs } from "node:util";
 import { CONNECTION_OPTIONS, connectToGateway, retryWhileUnavailable } from "./connection.js";
 import { Ledger, parsePayments } from "./ledger.js";
 
+const NOT_FOUND_EXIT_CODE = 4;
 const FRAUD_EXIT_CODE = 5;
 
 const { client, appId } = await connectToGateway(parseArgs({ options: CONNECTION_OPTIONS }).values);
@@ -36,7 +38,10 @@ async function findFraud(): Promise<string | undefined> {
 }
 
 const fraud = await retryWhileUnavailable(findFraud);
-if (fraud === undefined) {
+if (fraud === undefined && head === undefined) {
+  console.error(`app ${appId} is unknown or has no block, so no root was checked`);
+  process.exitCode = NOT_FOUND_EXIT_CODE;
+} else if (fraud === undefined) {
   console.log(`${getNextSequence(head)} blocks, ${ledger.paymentCount} payments: all roots match`);
   console.log(`root ${ledger.computeStateRoot()}`);
 } else {

@@ -57,6 +57,10 @@ test("applies every payment once although the sequencer and the gateway are kill
   });
 });
 
+test("the auditor does not pass an unknown app", async () => {
+  assert.deepEqual(await runProgram("auditor", "07".repeat(32)), { exitCode: 4, output: "" });
+});
+
 test("the auditor finds a false root", async () => {
   assert.equal((await runProgram("sequencer", dishonestApp, "--false-root-at=3")).exitCode, 0);
   const audit = await runProgram("auditor", dishonestApp);
