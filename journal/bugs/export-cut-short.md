@@ -16,9 +16,11 @@
 **What no offline check can show.** An export that is cut at sequence s, with its manifest edited to match, is what `--to s` writes. One without an app is what
 `--app-id` runs write. One without an equivocation is what a run wrote before the validators had the proof. A signature of the exporter would not help, since the exporter is the party in doubt.
 Only validators' signatures on "this is my head, and these are all apps" would, and the protocol has none.
+Even those would be old by the time of the check. The premises are that the check reads only the files and the network file, and that an honest export passes.
+An exporter can keep the honest export of yesterday, byte for byte, and present it today. The check has the same input on both days, and so gives the same result.
 
-**So the check goes online.** `--compare-heads` asks a quorum for the apps, their heads and their equivocation proofs. The export's certificates are verified already, and a sequence has one state, so it compares only the ends.
-A live app is always ahead of its export, so `--max-lag` accepts missing states by the timestamp of the first one, which the exporter cannot choose. Without the option, the command says what it has not checked.
+**So the check goes online.** `--compare-heads` asks a quorum for the apps, their heads and their equivocation proofs. [It also compares headers and expiries](comparison-trusts-the-export.md).
+A live app is always ahead of its export, so `--max-lag` accepts missing states by their timestamps, which the exporter cannot choose. Without the option, the command says what it has not checked.
 It is not the default, since an export must stay verifiable after its network has stopped.
 
 **Tests.** `*_comparison_with_the_heads*`, and `an_export_with_an_older_manifest_or_without_its_finding_fails`. `export_survives_repeated_kills_while_it_seals_parts` expected exit code 0 after each kill.

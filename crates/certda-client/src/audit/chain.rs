@@ -156,6 +156,12 @@ impl ChainCursor {
         let view = view.map_err(|error| self.locate_error(error))?;
         let is_unknown_app = view.grant.is_none() && view.head.is_none();
         let is_range_required = !self.options.follow && !self.options.stop_at_head;
+        if let Some(proof) = (view.equivocation.clone()).filter(|_| !self.reported.has_equivocation)
+        {
+            // Alone, since the checks below can end the replay. The next call reads the head again.
+            self.reported.has_equivocation = true;
+            return Ok(create_events([ReplayItem::Equivocation(Box::new(proof))]));
+        }
         if is_range_required && is_unknown_app {
             return Err(self.locate_error(ReadError::NotFound));
         }
@@ -171,15 +177,7 @@ impl ChainCursor {
         };
         let locked_end_sequence = (view.highest_locked_sequence).map_or(0, |last| last + 1);
         self.locked_end_sequence = locked_end_sequence.min(self.get_sequence_limit());
-        let mut items = vec![ReplayItem::EndSequence(self.end_sequence)];
-        if let Some(proof) = view
-            .equivocation
-            .filter(|_| !self.reported.has_equivocation)
-        {
-            self.reported.has_equivocation = true;
-            items.push(ReplayItem::Equivocation(Box::new(proof)));
-        }
-        Ok(create_events(items))
+        Ok(create_events([ReplayItem::EndSequence(self.end_sequence)]))
     }
 
     /// Reads the next range and, for idle cores, those after it. A later range is dropped unless it

@@ -1,4 +1,4 @@
-//! Finds where an app's expired states end, from certificates alone.
+//! Finds where an app's expired states end, and dates its states, from certificates alone.
 
 use super::chain::compute_range_length;
 use super::{Auditor, ReplayError};
@@ -35,6 +35,16 @@ impl Auditor {
         sequences: Range<u64>,
         time: Timestamp,
     ) -> Result<ExpiredPrefix, ReplayError> {
+        let prefix = self.read_expired_prefix(app_id, sequences, time).await;
+        prefix.map_err(|(sequence, cause)| ReplayError::Read { sequence, cause })
+    }
+
+    async fn read_expired_prefix(
+        &self,
+        app_id: AppId,
+        sequences: Range<u64>,
+        time: Timestamp,
+    ) -> Result<ExpiredPrefix, (u64, ReadError)> {
         let (mut sequence, mut max_count) = (sequences.start, 1_u16);
         while sequence < sequences.end {
             let count = compute_range_length(sequence, sequences.end).min(max_count);
@@ -42,11 +52,59 @@ impl Auditor {
             match retry_read(self.reader.client().timeout, read).await {
                 Ok(ControlFlow::Continue(next_sequence)) => sequence = next_sequence,
                 Ok(ControlFlow::Break(prefix)) => return Ok(prefix),
-                Err(cause) => return Err(ReplayError::Read { sequence, cause }),
+                Err(cause) => return Err((sequence, cause)),
             }
             max_count = max_count.saturating_mul(8);
         }
         Ok(ExpiredPrefix::from_exact_end(sequences.end))
+    }
+
+    /// The first state of `sequences` that had not expired at `time`, and is still stored.
+    pub async fn find_retained_state(
+        &self,
+        app_id: AppId,
+        mut sequences: Range<u64>,
+        time: Timestamp,
+    ) -> Result<Option<u64>, ReadError> {
+        loop {
+            let prefix = self
+                .read_expired_prefix(app_id, sequences.clone(), time)
+                .await;
+            let sequence = prefix.map_err(|(_, cause)| cause)?.end_sequence;
+            if sequence >= sequences.end {
+                return Ok(None);
+            }
+            sequences.start = self.reader.skip_expired_states(app_id, sequence).await?;
+            if sequences.start == sequence {
+                return Ok(Some(sequence));
+            }
+        }
+    }
+
+    /// Whether every state of `sequences` is stored, with a timestamp after `time`. Timestamps need
+    /// not ascend, so it reads them all.
+    pub async fn are_states_later(
+        &self,
+        app_id: AppId,
+        mut sequences: Range<u64>,
+        time: Timestamp,
+    ) -> Result<bool, ReadError> {
+        while !sequences.is_empty() {
+            let count = compute_range_length(sequences.start, sequences.end);
+            let read = |attempt| {
+                self.reader
+                    .read_states(app_id, sequences.start, count, attempt)
+            };
+            match retry_read(self.reader.client().timeout, read).await? {
+                StateRange::Certified(states)
+                    if states.iter().all(|state| state.timestamp > time) =>
+                {
+                    sequences.start += states.len() as u64;
+                }
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
     }
 
     /// Breaks at the first state that is not known to have expired, or continues after the range.

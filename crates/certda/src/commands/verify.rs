@@ -120,10 +120,14 @@ fn check_blob(network: &Network, artifact: &VerifiedArtifact, path: &Path) -> Re
         let message = format!("{} is not the certified blob: {cause}", path.display());
         Err(ExitReason::Invalid.to_error(message))
     };
-    let VerifiedArtifact::Certificate(certificate) = artifact else {
-        return reject("--blob needs a certificate, found a proof");
+    let subject = match artifact {
+        VerifiedArtifact::Certificate(certificate) => &certificate.subject,
+        VerifiedArtifact::RangeProof(range) => &range.certificate.subject,
+        _ => {
+            let message = "--blob needs a certificate or a range proof, found another proof";
+            return Err(ExitReason::Usage.to_error(message));
+        }
     };
-    let subject = &certificate.subject;
     if let Subject::InvalidEncoding { .. } = subject {
         return reject("the certificate states that the blob is an invalid encoding");
     }

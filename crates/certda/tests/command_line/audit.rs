@@ -154,7 +154,7 @@ async fn replay_saves_proofs_of_a_dishonest_app_and_goes_on() {
             let verdict = workspace.run_json(&format!("verify {}", get_text(finding, "proof")));
             assert_eq!(verdict["kind"], get_text(finding, "kind") + "_proof");
             let verify = format!("verify {} --blob block-0", get_text(finding, "proof"));
-            workspace.assert_failure(&verify, 5, "needs a certificate");
+            workspace.assert_failure(&verify, 2, "needs a certificate");
         }
     }
     let summary = &run_lines(&workspace, "audit replay --all --from 9", 5)[0];

@@ -93,9 +93,9 @@ fn replays_and_exports_that_missed_blocks_exit_with_4() {
     }
 }
 
-/// The verifier's clock is behind that of the validators who saw the block expire.
+/// Offline, the verifier's clock may be behind that of validators who saw the block expire.
 #[test]
-fn the_local_clock_does_not_decide_an_offline_verdict() {
+fn a_false_expiry_fails_and_the_local_clock_does_not_decide_the_verdict() {
     let workspace = Workspace::with_localnet("--apps 1 --retention 1h");
     let app_id = workspace.get_app_id();
     post_blocks(&workspace, 0..2);
@@ -119,8 +119,13 @@ fn the_local_clock_does_not_decide_an_offline_verdict() {
 
     assert_exit_code(&workspace.run_command("audit verify-export files"), 4);
     let output = workspace.run_command("audit verify-export files --from oldest");
-    assert_exit_code(&output, 0);
+    assert_exit_code(&output, 4);
     assert!(String::from_utf8_lossy(&output.stderr).contains("by the local clock"));
+    workspace.run_json("audit verify-export files --from 1");
+    let compare = "audit verify-export files --compare-heads";
+    let lines = run_lines(&workspace, &format!("{compare} --from oldest"), 4);
+    assert_eq!(lines[1][0]["retained_sequence"], 0);
+    run_lines(&workspace, &format!("{compare} --from 1"), 0);
 }
 
 /// The first export begins before the app's first block, and the second after that has expired.
@@ -263,7 +268,7 @@ fn from_oldest_resumes_a_version_2_export_that_starts_after_expired_blocks() {
 
 /// Posts sequence 0, and certifies sequence 1 with an earlier timestamp. Returns a time at which
 /// only sequence 1 has expired.
-fn post_backdated_successor(workspace: &Workspace) -> Timestamp {
+fn post_backdated_successor(workspace: &Workspace, backdating: Duration) -> Timestamp {
     let network = read_network_file(&workspace.resolve_path("net/network.toml")).unwrap();
     workspace.write_blob("first", 1000);
     let root = format_root(0);
@@ -277,7 +282,7 @@ fn post_backdated_successor(workspace: &Workspace) -> Timestamp {
     let (app_id, previous) = (first.subject.app_id(), first.subject.state_header());
     let blob = (network.codec().encode_blob(app_id, "second".into())).unwrap();
     let header = StateHeader::new_successor(app_id, previous, blob.blob_id(), StateRoot::ZERO);
-    let timestamp = first.timestamp - Duration::from_millis(2);
+    let timestamp = first.timestamp - backdating;
     let submit_certificate = |validator, certificate: &Certificate| {
         let create_request = |_: &_, _: &_| Request::from_certificate(certificate.clone());
         call_validator(workspace, validator, create_request).unwrap();
@@ -305,11 +310,47 @@ fn post_backdated_successor(workspace: &Workspace) -> Timestamp {
     timestamp + network.parameters().retention.unwrap() + Duration::from_millis(1)
 }
 
+#[test]
+fn max_lag_applies_to_every_missing_state() {
+    let workspace = Workspace::with_localnet("--apps 1 --retention 1h --vote-window 2min");
+    workspace.run_json("audit replay --all --output-dir export");
+    post_backdated_successor(&workspace, Duration::from_secs(10));
+    let compare = "audit verify-export export --compare-heads --max-lag";
+    run_lines(&workspace, &format!("{compare} 9s"), 3);
+    run_lines(&workspace, &format!("{compare} 1h"), 0);
+}
+
+/// The validators keep the certificates of the head and of the last expired state.
+#[test]
+fn an_export_of_all_retained_blocks_passes_the_comparison_with_the_heads() {
+    let workspace = Workspace::with_localnet(NETWORK_FLAGS);
+    post_blocks(&workspace, 0..2);
+    wait_until_expired(&workspace, 0);
+    wait_until_expired(&workspace, 1);
+    let export = "audit replay --all --from oldest --output-dir export";
+    let compare = "audit verify-export export --from oldest --compare-heads";
+    assert_eq!(workspace.run_json(export)["block_count"], 0);
+    run_lines(&workspace, compare, 0);
+    post_blocks(&workspace, 2..3);
+    assert_eq!(
+        run_lines(&workspace, compare, 3)[1][0]["missing_end_count"],
+        1
+    );
+    assert_eq!(workspace.run_json(export)["block_count"], 1);
+    run_lines(&workspace, compare, 0);
+
+    // Without the export's manifest, only the validators can excuse a listed gap.
+    run_lines(&workspace, "audit replay --all --output-dir late", 4);
+    let verify_part = "audit verify-export late/part-0000000001.tar --from oldest";
+    run_lines(&workspace, verify_part, 4);
+    run_lines(&workspace, &format!("{verify_part} --compare-heads"), 0);
+}
+
 /// The validators keep only the certificate of sequence 1, which had expired at the first run.
 #[test]
 fn from_oldest_accepts_no_retained_block_before_an_expired_one() {
     let workspace = Workspace::with_localnet("--apps 1 --retention 20s --vote-window 10s");
-    let initial_time = post_backdated_successor(&workspace);
+    let initial_time = post_backdated_successor(&workspace, Duration::from_millis(2));
     let export = "audit replay --all --output-dir export";
     workspace.run_json(&format!("{export} --from 2"));
     // The next run searches as if it were a first run at `initial_time`.

@@ -24,7 +24,7 @@ pub fn convert_manifest_to_version_2(workspace: &Workspace) {
     fs::write(manifest_path, manifest.to_string()).unwrap();
 }
 
-fn format_part_name(directory: &str, part_index: u64) -> String {
+pub fn format_part_name(directory: &str, part_index: u64) -> String {
     format!("{directory}/part-{part_index:010}.tar")
 }
 
@@ -43,13 +43,17 @@ fn encode_part<'a>(files: impl IntoIterator<Item = (&'a String, &'a Vec<u8>)>) -
     let mut builder = tar::Builder::new(Vec::new());
     for (name, bytes) in files {
         let mut header = tar::Header::new_ustar();
+        header.set_entry_type(tar::EntryType::Regular);
+        header.set_mode(0o644);
+        header.set_uid(0);
+        header.set_gid(0);
         header.set_size(bytes.len() as u64);
         builder.append_data(&mut header, name, &bytes[..]).unwrap();
     }
     builder.into_inner().unwrap()
 }
 
-fn move_file(workspace: &Workspace, source: &str, destination: &str) {
+pub fn move_file(workspace: &Workspace, source: &str, destination: &str) {
     let destination = workspace.resolve_path(destination);
     fs::create_dir_all(destination.parent().unwrap()).unwrap();
     fs::rename(workspace.resolve_path(source), destination).unwrap();
@@ -66,7 +70,7 @@ pub fn extract_part(workspace: &Workspace, name: &str, directory: &str) {
 }
 
 #[track_caller]
-fn assert_verified_range(workspace: &Workspace, arguments: &str, first: u64, last: u64) {
+pub fn assert_verified_range(workspace: &Workspace, arguments: &str, first: u64, last: u64) {
     assert_range(
         &workspace.run_json(&format!("audit verify-export {arguments}"))[0],
         first,
@@ -168,6 +172,7 @@ fn sealed_parts_are_archived_while_the_export_continues() {
     follower.wait().unwrap();
     let output = workspace.run_command("audit verify-export export --from oldest");
     assert!(String::from_utf8_lossy(&output.stderr).contains("nothing was verified"));
+    assert_eq!(output.status.code(), Some(4));
     post_blocks(&workspace, 3..5);
     assert_eq!(workspace.run_json(export)["block_count"], 2);
     workspace.assert_failure(&export.replace("export", "archive"), 1, "has parts");
@@ -175,7 +180,9 @@ fn sealed_parts_are_archived_while_the_export_continues() {
 
     assert_verified_range(&workspace, "archive export", 0, 4);
     assert_verified_range(&workspace, "archive", 0, 2);
-    assert_verified_range(&workspace, &format_part_name("archive", 2), 1, 1);
+    let second_part = format_part_name("archive", 2);
+    assert_verified_range(&workspace, &format!("{second_part} --from 1"), 1, 1);
+    run_lines(&workspace, &format!("audit verify-export {second_part}"), 4);
     assert_verified_range(&workspace, "export --from oldest", 3, 4);
     assert_verified_range(&workspace, "export --from 3", 3, 4);
     run_lines(&workspace, "audit verify-export export", 4);

@@ -13,7 +13,7 @@ const SECOND_BLOCK: &str = "second block";
 
 /// Posts sequence 0, then collects `vote_count` votes for sequence 1 and submits nothing. Returns
 /// whether the votes form a certificate.
-fn post_without_submission(workspace: &Workspace, vote_count: u16) -> bool {
+pub fn post_without_submission(workspace: &Workspace, vote_count: u16) -> bool {
     workspace.write_blob("first", 1000);
     workspace.write_file("second", SECOND_BLOCK);
     let root = format_root(1);
@@ -160,8 +160,8 @@ fn a_replay_that_is_stopped_before_a_pending_state_leaves_its_export_unverified(
     assert!(!post_without_submission(&workspace, 1));
     workspace.run_json("localnet pause --dir net 3");
     let cases = [
-        ("", Signal::TERM, Some(1)),
-        ("--to 1", Signal::TERM, Some(1)),
+        ("", Signal::TERM, Some(3)),
+        ("--to 1", Signal::TERM, Some(3)),
         ("--follow --to 1", Signal::TERM, Some(3)),
         ("", Signal::KILL, None),
         ("--follow", Signal::KILL, None),

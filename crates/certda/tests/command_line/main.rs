@@ -5,6 +5,8 @@
 mod amendments;
 mod app_list;
 mod audit;
+mod audit_copies;
+mod audit_coverage;
 mod audit_expiry;
 mod audit_export;
 mod audit_follower;

@@ -47,6 +47,11 @@ fn a_proven_range_verifies_offline() {
     }
 
     workspace.write_blob("other", 100_000);
+    assert_eq!(
+        workspace.run_json("verify offline --blob block")["blob_size"],
+        100_000
+    );
+    workspace.assert_failure("verify offline --blob other", 5, "not the certified blob");
     workspace.assert_failure(&format!("{prove_offline} other"), 5, "have blob id");
     let mut tampered = workspace.read_file("offline");
     *tampered.last_mut().unwrap() ^= 1;

@@ -7,8 +7,8 @@ use crate::input::compute_max_artifact_bytes;
 use anyhow::{Context, Result, bail, ensure};
 use certda_client::check_link;
 use certda_core::{
-    AppId, Artifact, Certificate, Network, StateHeader, Timestamp, Verified, VerifiedArtifact,
-    verify_all_certificates,
+    AppId, Artifact, Certificate, Epoch, Network, StateHeader, Timestamp, Verified,
+    VerifiedArtifact, verify_all_certificates,
 };
 use certda_net::{JobClass, get_system_environment};
 use futures::{StreamExt, stream};
@@ -25,6 +25,8 @@ pub struct CheckedApp {
     pub block_count: u64,
     pub bytes: u64,
     pub last_header: Option<StateHeader>,
+    /// The last header of each run of consecutive blocks, with its certificate's epoch. Its hash binds the run.
+    pub run_ends: Vec<(StateHeader, Epoch)>,
 }
 
 /// What the manifest says about the files at one sequence.
@@ -111,7 +113,7 @@ impl AppChecker {
         let mut results = checks.buffered(2 * get_core_count());
         let (mut file_count, mut invalid_count, mut expired_range_count) = (0, 0, 0);
         while let Some((entry, result)) = results.next().await {
-            let (header, size) = result?;
+            let (header, epoch, size) = result?;
             let mut sequence_count = 1;
             match entry {
                 Entry::Block => checked.block_count += 1,
@@ -125,6 +127,10 @@ impl AppChecker {
             let previous = std::mem::replace(&mut checked.last_header, header);
             if let Some(header) = &header {
                 check_link(previous.as_ref().filter(|_| sequence_count == 1), header)?;
+            }
+            if let Some(header) = header.filter(|_| !matches!(entry, Entry::Expired(_))) {
+                checked.run_ends.pop_if(|(end, _)| Some(*end) == previous);
+                checked.run_ends.push((header, epoch));
             }
             checked.bytes += size;
             progress_bar.inc(sequence_count);
@@ -172,13 +178,13 @@ impl AppChecker {
         verify_all_certificates(&self.network, certificates, seed).ok()
     }
 
-    /// Returns the header at `sequence` if the certificate is its own, and the size of its blob file.
+    /// Returns the header at `sequence` if the certificate is its own, the certificate's epoch, and the size of its blob file.
     fn check_entry(
         &self,
         sequence: u64,
         entry: Entry,
         certificate: Option<Verified<Certificate>>,
-    ) -> Result<(Option<StateHeader>, u64)> {
+    ) -> Result<(Option<StateHeader>, Epoch, u64)> {
         let name = AppFileNames(self.app_id).format_certificate_name(sequence);
         let certificate = match certificate {
             Some(certificate) => certificate,
@@ -201,11 +207,12 @@ impl AppChecker {
             Entry::InvalidEncoding => self.check_proof(&header)?,
             Entry::Expired(_) => self.check_expiry(sequence, &certificate)?,
         }
-        Ok(((header.sequence == sequence).then_some(header), size))
+        let header = (header.sequence == sequence).then_some(header);
+        Ok((header, certificate.epoch, size))
     }
 
     /// No validator's clock is available offline, and the local one must not decide the result.
-    /// An expired range counts as missed either way.
+    /// Only `--compare-heads` can confirm an expiry.
     fn check_expiry(&self, sequence: u64, certificate: &Certificate) -> Result<()> {
         let timestamp = certificate.timestamp;
         ensure!(

@@ -2,14 +2,14 @@
 
 use super::export::get_sequence;
 use super::replay_arguments::ReplayArguments;
+use crate::exit::ExitReason;
 use anyhow::{Context, Result};
 use certda_client::{AppView, ReadError, Reader, StateEvent};
 use certda_core::{AppId, Timestamp};
-use futures::future::try_join;
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// How often `--all --follow` lists the apps, for each `APPS_PER_INTERVAL` of them. That finds the
 /// ones which only have a pending state or an equivocation: the subscription reports all others.
@@ -25,11 +25,14 @@ pub struct SelectedApp {
     pub locked_end_sequence: u64,
     /// Where `--since` starts.
     pub first_sequence: Option<u64>,
+    /// Whether the validators have neither a grant nor a state of it.
+    pub is_unknown: bool,
 }
 
 #[derive(Clone)]
 pub struct AppSelector {
     reader: Reader,
+    /// Once the validators' time is known.
     since: Option<Timestamp>,
     /// Whether `--all` omits the apps that have done nothing since then. An export needs them all.
     skips_idle_apps: bool,
@@ -48,34 +51,56 @@ pub async fn wait_for_state_count(reader: &Reader, app_id: AppId) -> u64 {
 
 impl AppSelector {
     pub fn new(reader: Reader, arguments: &ReplayArguments) -> Self {
-        let now = reader.client().environment.now();
         Self {
             reader,
-            since: arguments.since.map(|since| since.resolve_time(now)),
+            since: None,
             skips_idle_apps: arguments.output_dir.is_none(),
         }
     }
 
-    /// Also returns the validators' time. With `--follow`, it waits through an outage.
+    /// Also returns the validators' time. With `--follow`, it waits through an outage. `--since` names
+    /// no later time than `max_since`.
     pub async fn select_apps(
-        &self,
+        &mut self,
         arguments: &ReplayArguments,
+        max_since: Option<Timestamp>,
     ) -> Result<(Vec<SelectedApp>, Timestamp)> {
+        let started_at = Instant::now();
         loop {
-            let time = (self.reader.get_validator_time())
-                .map(|time| time.context("cannot read the validators' time"));
-            let apps = async {
-                match arguments.all {
-                    true => Ok(self.list_apps().await?.0),
-                    false => self.look_up_apps(arguments.app_ids.clone()).await,
+            match self.try_select_apps(arguments, max_since, started_at).await {
+                Err(error)
+                    if arguments.follow && ExitReason::from_error(&error) != ExitReason::Usage =>
+                {
+                    tracing::warn!("{error:#}; retrying");
                 }
-            };
-            match try_join(apps, time).await {
-                Err(error) if arguments.follow => tracing::warn!("{error:#}; retrying"),
                 result => return result,
             }
             sleep(RETRY_INTERVAL).await;
         }
+    }
+
+    async fn try_select_apps(
+        &mut self,
+        arguments: &ReplayArguments,
+        max_since: Option<Timestamp>,
+        started_at: Instant,
+    ) -> Result<(Vec<SelectedApp>, Timestamp)> {
+        let time =
+            (self.reader.get_validator_time().await).context("cannot read the validators' time")?;
+        if let Some(since) = arguments.since {
+            let since = since.resolve_time(time - started_at.elapsed());
+            if since > time + self.reader.client().network.parameters().clock_allowance {
+                return Err(ExitReason::Usage.to_error(format!(
+                    "--since {since} is after the validators' time, {time}"
+                )));
+            }
+            self.since = Some(since.min(max_since.unwrap_or(since)));
+        }
+        let apps = match arguments.all {
+            true => self.list_apps().await?.0,
+            false => self.look_up_apps(arguments.app_ids.clone()).await?,
+        };
+        Ok((apps, time))
     }
 
     /// Finds the apps beside `known_ids` that appear after `start_time`. It may repeat one.
@@ -155,6 +180,7 @@ impl AppSelector {
             state_count,
             locked_end_sequence: view.highest_locked_sequence.map_or(0, |last| last + 1),
             first_sequence,
+            is_unknown: view.grant.is_none() && view.head.is_none(),
         })
     }
 }

@@ -106,6 +106,13 @@ pub struct MissedBlocks {
     possibly_missed_count: u64,
 }
 
+impl MissedBlocks {
+    pub fn exclude_possibly_missed(mut self) -> Self {
+        self.possibly_missed_count = 0;
+        self
+    }
+}
+
 impl Add for MissedBlocks {
     type Output = Self;
 
@@ -125,23 +132,29 @@ impl Sum for MissedBlocks {
 }
 
 /// Counts the expired sequences of `app` from `start` to `to`. [`Start::Oldest`] excludes only
-/// the initial gap, which without a `request` is any gap before the first block.
+/// the initial gap. Without a `request`, a gap before the first block may or may not be that.
 pub fn count_missed_blocks(
     app: &AppExport,
     request: Option<&AppRequest>,
     start: Option<Start>,
     to: Option<u64>,
 ) -> MissedBlocks {
-    let initial_state_count = request.map_or(u64::MAX, |request| request.initial_state_count);
-    let is_accepted = |range: &SequenceRange| {
-        start == Some(Start::Oldest)
-            && range.first_sequence == app.first_sequence
-            && range.is_initial_gap(initial_state_count, to)
+    let count_blocks = |range: &SequenceRange| {
+        let is_leading = start == Some(Start::Oldest) && range.first_sequence == app.first_sequence;
+        match request {
+            None if is_leading => MissedBlocks {
+                missed_count: 0,
+                possibly_missed_count: range.count_overlap(0, to),
+            },
+            Some(request)
+                if is_leading && range.is_initial_gap(request.initial_state_count, to) =>
+            {
+                MissedBlocks::default()
+            }
+            _ => range.count_missed_blocks(request, start, to),
+        }
     };
-    (app.expired_ranges.iter())
-        .filter(|range| !is_accepted(range))
-        .map(|range| range.count_missed_blocks(request, start, to))
-        .sum()
+    app.expired_ranges.iter().map(count_blocks).sum()
 }
 
 /// Turns missed and possibly missed blocks into exit code 4.
@@ -156,6 +169,6 @@ pub fn check_no_missed_blocks(blocks: MissedBlocks) -> Result<()> {
     };
     Err(ExitReason::NotFound.to_error(format!(
         "blocks that expired before the replay read them: {missed_count}{addition}. `--from oldest` \
-         accepts those before the first retained block, and `--from N` those before sequence N"
+         accepts those that are known to have expired before the first run, and `--from N` those before sequence N"
     )))
 }

@@ -10,14 +10,15 @@ use super::manifest::{
     VERSION_1_MANIFEST_FILE,
 };
 use super::part::{
-    FIRST_PART_INDEX, MAX_PART_FILES, PartWriter, get_open_path, get_sealed_path, list_sealed_parts,
+    FIRST_PART_INDEX, MAX_PART_FILES, PartWriter, get_open_path, get_sealed_path,
+    is_rename_pending, list_sealed_parts,
 };
 use crate::exit::ExitReason;
 use crate::input::read_certificate;
 use crate::units::{parse_positive_duration, parse_size};
 use anyhow::{Context, Result, ensure};
 use certda_client::{ReplayItem, ReplayOptions, create_directory, write_file_atomically};
-use certda_core::{AppId, Artifact, Certificate, Network, SharedNetwork};
+use certda_core::{AppId, Artifact, Certificate, Network, SharedNetwork, Timestamp};
 use certda_net::{JobClass, get_system_environment};
 use futures::future::{BoxFuture, FutureExt};
 use std::collections::BTreeMap;
@@ -94,7 +95,10 @@ impl Export {
             Some(position) => position,
             None => upgrade_manifest(directory, &network, &manifest)?,
         };
-        rename_sealed_part(directory, position.open_part_index.saturating_sub(1))?;
+        let last_sealed_index = position.open_part_index.saturating_sub(1);
+        if is_rename_pending(directory, last_sealed_index)? {
+            rename_sealed_part(directory, last_sealed_index)?;
+        }
         let mut export = Self {
             directory: directory.to_owned(),
             run_lock: None,
@@ -119,14 +123,22 @@ impl Export {
     }
 
     /// Durably records that the run for `app_ids`, or for all apps if it is empty, has not read their heads, so that
-    /// a kill at any later time leaves them unverified. A refused range records nothing.
+    /// a kill at any later time leaves them unverified. A refused range records nothing. `since` is by the local clock.
     pub async fn begin_run(
         &mut self,
         app_ids: &[AppId],
         from: Option<Start>,
         to: Option<u64>,
+        since: Option<Timestamp>,
     ) -> Result<()> {
         self.check_range(app_ids, from, to)?;
+        let has_requests = match app_ids {
+            [] => self.position.has_all_apps,
+            _ => (app_ids.iter()).all(|app_id| self.position.requests.contains_key(app_id)),
+        };
+        if !has_requests {
+            self.position.unresolved_since = self.position.unresolved_since.or(since);
+        }
         (app_ids.iter()).for_each(|app_id| self.set_unknown_end(*app_id, true));
         self.position.has_unlisted_apps |= app_ids.is_empty();
         // While the run lasts, `verify-export` excuses an unknown end of this app only.
@@ -203,9 +215,8 @@ impl Export {
     pub fn resume_request(&self, app_id: AppId, mut request: AppRequest) -> AppRequest {
         let exported_count = self.get_app(app_id).map_or(0, |app| app.next_sequence);
         if let Some(&earlier) = self.position.requests.get(&app_id) {
-            let first_sequence = match (exported_count, self.position.selected_app_id) {
-                (0, None) => earlier.first_sequence.min(request.first_sequence),
-                (0, Some(_)) => request.first_sequence,
+            let first_sequence = match exported_count {
+                0 => earlier.first_sequence.min(request.first_sequence),
                 _ => earlier.first_sequence,
             };
             return AppRequest {
@@ -216,11 +227,18 @@ impl Export {
         // Versions 1 and 2 have no requests.
         if exported_count > 0 || self.position.has_all_apps {
             request.initial_state_count = exported_count;
-            if exported_count > 0 || self.position.selected_app_id.is_none() {
-                request.first_sequence = self.get_app(app_id).map_or(0, |app| app.first_sequence);
-            }
+            request.first_sequence = self.get_app(app_id).map_or(0, |app| app.first_sequence);
         }
         request
+    }
+
+    /// The start time of an earlier run that ended before it had recorded its requests.
+    pub fn get_unresolved_since(&self) -> Option<Timestamp> {
+        self.position.unresolved_since
+    }
+
+    pub fn clear_unresolved_since(&mut self) {
+        self.has_changed |= self.position.unresolved_since.take().is_some();
     }
 
     pub fn record_request(&mut self, app_id: AppId, request: AppRequest) {
@@ -486,13 +504,17 @@ fn upgrade_manifest(
     Ok(position)
 }
 
-/// Gives a sealed part its final name, unless it already has it.
+/// Gives a sealed part its final name. Never replaces a file.
 fn rename_sealed_part(directory: &Path, part_index: u32) -> Result<()> {
     let path = get_open_path(directory, part_index);
-    if !path.try_exists()? {
-        return Ok(());
-    }
-    std::fs::rename(&path, get_sealed_path(directory, part_index))
+    let sealed_path = get_sealed_path(directory, part_index);
+    ensure!(
+        !sealed_path.try_exists()?,
+        "cannot rename {}: {} exists",
+        path.display(),
+        sealed_path.display()
+    );
+    std::fs::rename(&path, sealed_path)
         .and_then(|()| sync_directory(directory))
         .with_context(|| format!("cannot rename {}", path.display()))
 }

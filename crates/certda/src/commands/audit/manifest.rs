@@ -4,7 +4,8 @@ use crate::exit::ExitReason;
 use crate::input::read_text;
 use anyhow::{Context, Result, ensure};
 use certda_core::{
-    AppId, Epoch, Network, NetworkId, SharedNetwork, StateHeader, decode, encode, parse_hex,
+    AppId, Epoch, Network, NetworkId, SharedNetwork, StateHeader, Timestamp, decode, encode,
+    parse_hex,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,6 +55,9 @@ pub struct ExportPosition {
     /// From version 3: the `--app-id` of the latest run, or `None` for `--all`.
     #[serde(default)]
     pub selected_app_id: Option<AppId>,
+    /// The time that `--since` named by the local clock, in a run that has not recorded its requests.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unresolved_since: Option<Timestamp>,
 }
 
 /// The blocks of one app that a replay was asked for.
@@ -70,7 +74,7 @@ pub struct AppRequest {
     /// before a run had read their timestamps, so they may belong to the initial gap.
     #[serde(default)]
     pub undated_end_sequence: u64,
-    /// The numeric start of the app's export. Until that has begun, `--all` can only lower it.
+    /// The numeric start of the app's export. Until that has begun, a later run can only lower it.
     pub first_sequence: u64,
     /// The sequence after the last one that the latest run had to verify, or 0 if it had none.
     pub end_sequence: u64,

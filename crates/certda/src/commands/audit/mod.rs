@@ -16,6 +16,7 @@ mod pending_evidence;
 mod relay_state;
 mod replay;
 mod replay_arguments;
+mod signals;
 mod verify_export;
 
 pub use pending_evidence::PendingEvidence;

@@ -2,11 +2,14 @@
 
 use super::app_queue::AppQueue;
 use super::app_selection::{AppSelector, SelectedApp, wait_for_state_count};
-use super::coverage::{AppCoverage, UnverifiedState, check_no_unverified_states};
+use super::coverage::{
+    AppCoverage, UnverifiedState, check_no_unverified_states, check_range_exists,
+};
 use super::expiry::{MissedBlocks, Start, check_no_missed_blocks, count_missed_blocks};
 use super::export::{Export, get_sequence};
 use super::manifest::{AppExport, AppFileNames, AppRequest, SequenceRange};
 use super::replay_arguments::ReplayArguments;
+use super::signals::listen_for_signals;
 use super::{create_auditor, create_progress_bar};
 use crate::exit::ExitReason;
 use crate::options::GlobalOptions;
@@ -27,7 +30,6 @@ use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
@@ -137,18 +139,21 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         arguments,
     };
     let mut signals = listen_for_signals()?;
+    let max_since = (replay.export.as_ref()).and_then(Export::get_unresolved_since);
     if let Some(export) = &mut replay.export {
-        let arguments = &replay.arguments;
-        (export.begin_run(&arguments.app_ids, arguments.from, arguments.to)).await?;
+        let (arguments, now) = (&replay.arguments, reader.client().environment.now());
+        let since = arguments.since.map(|since| since.resolve_time(now));
+        (export.begin_run(&arguments.app_ids, arguments.from, arguments.to, since)).await?;
     }
-    let selector = AppSelector::new(reader, &replay.arguments);
+    let mut selector = AppSelector::new(reader, &replay.arguments);
     let apps = tokio::select! {
-        apps = selector.select_apps(&replay.arguments) => apps,
+        apps = selector.select_apps(&replay.arguments, max_since) => apps,
         _ = signals.next() => Err(ExitReason::Unavailable.to_error("interrupted before a quorum answered")),
     };
     match apps {
         Ok((apps, start_time)) => {
             replay.add_apps(apps, Some(start_time));
+            (replay.export.iter_mut()).for_each(Export::clear_unresolved_since);
             if replay.arguments.all && replay.arguments.follow {
                 let apps = selector.watch_apps(replay.apps.keys().copied().collect(), start_time);
                 replay.events.push(apps.map(Event::AppsListed).boxed());
@@ -185,17 +190,6 @@ fn describe_expired_range(app_id: AppId, first_sequence: u64, last_sequence: u64
         "first_sequence": first_sequence,
         "last_sequence": last_sequence,
     })
-}
-
-fn listen_for_signals() -> Result<BoxStream<'static, ()>> {
-    let listen = |kind| {
-        signal(kind).map(|mut signal| stream::poll_fn(move |context| signal.poll_recv(context)))
-    };
-    Ok(stream::select(
-        listen(SignalKind::interrupt())?,
-        listen(SignalKind::terminate())?,
-    )
-    .boxed())
 }
 
 impl Replay {
@@ -239,6 +233,7 @@ impl Replay {
             state_count,
             locked_end_sequence,
             first_sequence,
+            is_unknown,
         } = app;
         if let Some(since_sequence) = first_sequence
             && let Some(exported) = (self.export.as_ref()).and_then(|export| export.get_app(app_id))
@@ -252,10 +247,7 @@ impl Replay {
         }
         let arguments = &self.arguments;
         let mut options = ReplayOptions {
-            from: match arguments.all {
-                true => request.first_sequence,
-                false => self.get_first_sequence(&app),
-            },
+            from: request.first_sequence,
             to: arguments.to,
             // Chains differ in length.
             stop_at_head: arguments.all,
@@ -286,7 +278,10 @@ impl Replay {
             },
             is_unavailable: false,
             has_failed: false,
+            has_permanent_error: false,
             has_equivocation: false,
+            is_unknown: is_unknown && !self.arguments.all,
+            state_count,
             counted_end_sequence: options.from,
         };
         if options.follow && coverage.next_sequence < coverage.locked_end_sequence {
@@ -602,7 +597,8 @@ impl Replay {
         let is_complete = self.apps.values().all(AppCoverage::is_complete)
             && self.summary.pending_states.is_empty();
         if !self.arguments.follow || (is_complete && self.apps.values().any(is_before_to)) {
-            let error = anyhow::anyhow!("interrupted before the end of the replay");
+            let error =
+                ExitReason::Unavailable.to_error("interrupted before the end of the replay");
             self.first_error.get_or_insert(error);
         }
         Ok(())
@@ -730,9 +726,16 @@ impl Replay {
                     ..
                 }
             );
+            app.has_permanent_error = matches!(
+                error,
+                ReplayError::BrokenLink(_)
+                    | ReplayError::Read {
+                        cause: ReadError::Expired { .. },
+                        ..
+                    }
+            );
         }
         let error = match error {
-            // Ranks below findings, since an equivocation can leave a state pending for ever.
             ReplayError::Read {
                 sequence,
                 cause: ReadError::Pending,
@@ -812,11 +815,27 @@ impl Replay {
         summary.seconds = (seconds * 1e3).round() / 1e3;
         summary.megabytes_per_second = (summary.bytes as f64 / seconds / 1e5).round() / 10.0;
         print_result(self.is_json, summary)?;
-        if let Some(error) = self.first_error.take_if(|error| is_network_fault(error)) {
-            return Err(error);
-        }
+        let is_unavailable =
+            |error: &mut _| ExitReason::from_error(error) == ExitReason::Unavailable;
+        self.first_error
+            .take_if(is_unavailable)
+            .map_or(Ok(()), Err)?;
+        let pending_apps =
+            BTreeSet::from_iter(summary.pending_states.iter().map(|state| state.app_id));
+        let is_retryable = |app_id| {
+            (self.apps.get(&app_id))
+                .is_some_and(|app| app.is_retryable(pending_apps.contains(&app_id)))
+        };
+        summary
+            .pending_states
+            .retain(|state| is_retryable(state.app_id));
+        super::check_no_pending_states(&summary.pending_states)?;
+        let mut retryable_states = summary.unverified_states.clone();
+        retryable_states.retain(|state| is_retryable(state.app_id));
+        check_no_unverified_states(&retryable_states)?;
+        (self.first_error.take_if(|error| is_network_fault(error))).map_or(Ok(()), Err)?;
         let finding_count = match &self.export {
-            Some(export) => (self.apps.into_keys())
+            Some(export) => (self.apps.keys().copied())
                 .filter_map(|app_id| export.get_app(app_id))
                 .map(AppExport::count_findings)
                 .sum(),
@@ -825,8 +844,12 @@ impl Replay {
         let proof_directory = self.arguments.get_proof_directory();
         super::check_no_findings(finding_count, &proof_directory.to_string_lossy())?;
         self.first_error.map_or(Ok(()), Err)?;
-        super::check_no_pending_states(&summary.pending_states)?;
         check_no_unverified_states(&summary.unverified_states)?;
+        // A follower and an export may start at the next sequence, which they verify later.
+        let requires_first_state = !self.arguments.follow && self.export.is_none();
+        let from = self.arguments.get_from_sequence().filter(|from| *from > 0);
+        let min_state_count = from.map(|from| from.saturating_add(requires_first_state.into()));
+        check_range_exists(&self.apps, min_state_count.unwrap_or(0))?;
         check_no_missed_blocks(summary.missed_blocks)
     }
 }

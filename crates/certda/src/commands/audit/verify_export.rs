@@ -2,7 +2,7 @@
 
 use super::app_checker::{AppChecker, CheckedApp};
 use super::coverage::{UnverifiedState, check_no_unverified_states};
-use super::expiry::{Start, check_no_missed_blocks, count_missed_blocks};
+use super::expiry::{MissedBlocks, Start, check_no_missed_blocks, count_missed_blocks};
 use super::export::is_replay_running;
 use super::head_comparison::{ComparisonArguments, check_no_omissions, compare_heads};
 use super::manifest::{
@@ -10,7 +10,8 @@ use super::manifest::{
     VERSION_1_MANIFEST_FILE,
 };
 use super::part::{
-    ExportFiles, FIRST_PART_INDEX, get_open_path, get_sealed_path, list_sealed_parts,
+    ExportFiles, FIRST_PART_INDEX, get_open_path, get_sealed_path, is_not_found, is_rename_pending,
+    list_sealed_parts, list_tar_files,
 };
 use super::{check_no_findings, create_progress_bar, get_core_count};
 use crate::exit::ExitReason;
@@ -60,42 +61,43 @@ pub async fn run_verify_export(
 ) -> Result<()> {
     let export = check_export(&arguments.paths, options.read_network()?).await?;
     print_result(options.json, &export.summarize_apps())?;
-    if arguments.comparison.compare_heads {
-        let reader = Reader::new(options.create_client()?);
-        let ranges = (export.apps.iter()).map(|(app_id, app)| (*app_id, app.range.clone()));
-        let apps = compare_heads(
-            &reader,
-            &arguments.comparison,
-            arguments.from,
-            &ranges.collect(),
-        )
-        .await?;
-        print_result(options.json, &apps)?;
-        check_no_omissions(&apps)?;
+    let (start, comparison) = (arguments.from, &arguments.comparison);
+    let completeness_result = if comparison.compare_heads {
+        let compare = async {
+            let reader = Reader::new(options.create_client()?);
+            let apps = compare_heads(&reader, comparison, start, &export.apps).await?;
+            print_result(options.json, &apps)?;
+            check_no_omissions(&apps)
+        };
+        compare.await
     } else {
         tracing::warn!(
             "only the listed ranges were verified; --compare-heads checks that no state or app is omitted"
         );
-    }
-    if export.apps.is_empty() {
-        tracing::warn!("the paths hold no block, so nothing was verified");
-    }
-    let ranges = || export.apps.values().map(|app| &app.range);
-    let finding_count = ranges().map(AppExport::count_findings).sum();
+        export.check_has_blocks()
+    };
+    let finding_count = export
+        .apps
+        .values()
+        .map(|app| app.range.count_findings())
+        .sum();
     let paths = arguments.paths.iter().map(|path| path.to_string_lossy());
-    check_no_findings(finding_count, &Vec::from_iter(paths).join(", "))?;
-    check_no_unverified_states(&export.list_unverified_states())?;
-    export.check_no_unknown_ends()?;
-    export.check_no_absent_parts(arguments.from)?;
-    let missed_counts = export.apps.iter().map(|(app_id, app)| {
-        count_missed_blocks(
-            &app.range,
-            export.first_requests.get(app_id),
-            arguments.from,
-            None,
-        )
-    });
-    check_no_missed_blocks(missed_counts.sum())
+    let missed_blocks = export.count_missed_blocks(start, |app_id| comparison.includes_app(app_id));
+    let results = [
+        check_no_findings(finding_count, &Vec::from_iter(paths).join(", ")),
+        check_no_unverified_states(&export.list_unverified_states()),
+        export.check_no_unknown_ends(),
+        export.check_no_absent_parts(start),
+        check_no_missed_blocks(missed_blocks),
+        completeness_result,
+    ];
+    let get_rank = |error: &anyhow::Error| match ExitReason::from_error(error) {
+        ExitReason::Invalid => 0,
+        ExitReason::NotFound => 2,
+        _ => 1,
+    };
+    let errors = results.into_iter().filter_map(Result::err);
+    errors.min_by_key(get_rank).map_or(Ok(()), Err)
 }
 
 /// Checks the exports, directories of parts and parts at `paths` as one chain.
@@ -117,7 +119,7 @@ pub async fn check_export(paths: &[PathBuf], network: Arc<Network>) -> Result<Ch
         if metadata.is_dir() {
             export.check_directory(path).await?;
         } else {
-            export.check_sealed_part(path).await?;
+            export.check_sealed_part(path, true).await?;
         }
     }
     export.progress_bar.finish_and_clear();
@@ -143,6 +145,33 @@ pub struct CheckedExport {
 }
 
 impl CheckedExport {
+    /// An empty export is complete only if the validators say so.
+    fn check_has_blocks(&self) -> Result<()> {
+        if self.apps.values().any(|app| !app.run_ends.is_empty()) {
+            return Ok(());
+        }
+        Err(ExitReason::NotFound.to_error(
+            "the paths hold no block, so nothing was verified; --compare-heads checks that none is required",
+        ))
+    }
+
+    /// `is_expiry_confirmed` names the apps whose expired ranges the validators have checked.
+    fn count_missed_blocks(
+        &self,
+        start: Option<Start>,
+        is_expiry_confirmed: impl Fn(AppId) -> bool,
+    ) -> MissedBlocks {
+        let count_blocks = |(&app_id, app): (_, &CheckedApp)| {
+            let request = self.first_requests.get(&app_id);
+            let blocks = count_missed_blocks(&app.range, request, start, None);
+            match request.is_none() && is_expiry_confirmed(app_id) {
+                true => blocks.exclude_possibly_missed(),
+                false => blocks,
+            }
+        };
+        self.apps.iter().map(count_blocks).sum()
+    }
+
     pub fn summarize_apps(&self) -> Vec<AppSummary> {
         let summarize_app = |(&app_id, app): (_, &CheckedApp)| AppSummary {
             app_id,
@@ -169,10 +198,19 @@ impl CheckedExport {
         };
         // Both before the manifest is read. A part is sealed only after a manifest lists it.
         let is_running = is_replay_running(directory)?;
-        let last_sealed_index = list_sealed_parts(directory)?.last().copied();
+        let tar_files = list_tar_files(directory)?;
+        if let Some((path, _)) = tar_files.iter().find(|(_, index)| index.is_none()) {
+            return Err(reject_file(path, &anyhow!("no part has such a name")));
+        }
+        let last_sealed_index = tar_files.iter().filter_map(|(_, index)| *index).max();
         let earlier_ends = BTreeMap::from_iter(self.list_ends());
         let (position, listed_apps) = match read_manifest(MANIFEST_FILE)? {
             Some(manifest) if manifest.position.is_none() => {
+                if let Some((path, _)) = tar_files.first() {
+                    let error =
+                        anyhow!("the {MANIFEST_FILE} beside it has version 1, and lists no parts");
+                    return Err(reject_file(path, &error));
+                }
                 return self.check_version_1_files(directory, &manifest).await;
             }
             Some(manifest) => (manifest.position, manifest.apps),
@@ -189,7 +227,7 @@ impl CheckedExport {
             indexes.retain(|index| *index < position.open_part_index);
             let last_index = position.open_part_index.saturating_sub(1);
             // In this order, because a replay may rename it meanwhile.
-            if get_open_path(directory, last_index).exists()
+            if is_rename_pending(directory, last_index)?
                 || get_sealed_path(directory, last_index).exists()
             {
                 indexes.insert(last_index);
@@ -211,7 +249,12 @@ impl CheckedExport {
             None => indexes.last().copied().unwrap_or(0),
         };
         for index in first_index.into_iter().flat_map(|first| first..=last_index) {
-            self.check_sealed_part(&find_part(directory, index)).await?;
+            let path = match is_rename_pending(directory, index)? {
+                true => get_open_path(directory, index),
+                false => get_sealed_path(directory, index),
+            };
+            self.check_sealed_part(&path, indexes.contains(&index))
+                .await?;
         }
         let Some(position) = position else {
             let lacks_start = |(app_id, app): (_, &CheckedApp)| {
@@ -228,7 +271,7 @@ impl CheckedExport {
             return Ok(());
         };
         if position.open_part_bytes > 0 || !position.open_part_apps.is_empty() {
-            let path = find_part(directory, position.open_part_index);
+            let path = get_open_path(directory, position.open_part_index);
             let check = async {
                 let files = ExportFiles::open_part(&path, Some(position.open_part_bytes))?;
                 self.check_files(files, &position.open_part_apps, 0).await
@@ -345,9 +388,17 @@ impl CheckedExport {
         result.map_err(|error| reject_file(directory, &error))
     }
 
-    async fn check_sealed_part(&mut self, path: &Path) -> Result<()> {
+    /// `was_present` tells a part that is archived during the check from a lost one.
+    async fn check_sealed_part(&mut self, path: &Path, was_present: bool) -> Result<()> {
+        let files = ExportFiles::open_part(path, None);
+        if was_present && files.as_ref().is_err_and(is_not_found) && !path.is_symlink() {
+            return Err(ExitReason::Unavailable.to_error(format!(
+                "{} was moved during the check; run it again",
+                path.display()
+            )));
+        }
         let check = async {
-            let files = ExportFiles::open_part(path, None)?;
+            let files = files?;
             let json = files.read_file(MANIFEST_FILE, MAX_TEXT_BYTES)?;
             let manifest = Manifest::from_json(&json, &self.network)?;
             self.check_files(files, &manifest.apps, 1).await
@@ -402,13 +453,25 @@ impl CheckedExport {
                 directory.display()
             )));
         }
+        let mut listed_starts = BTreeMap::new();
+        for (app_id, app) in self
+            .listed_apps
+            .iter()
+            .filter(|(_, app)| app.next_sequence > 0)
+        {
+            let first_sequence = listed_starts.entry(app_id).or_insert(u64::MAX);
+            *first_sequence = app.first_sequence.min(*first_sequence);
+        }
         let present_apps = self.apps.iter().map(|(app_id, app)| (app_id, &app.range));
         let listed_apps = self.listed_apps.iter().map(|(app_id, app)| (app_id, app));
         for (app_id, listed) in listed_apps.chain(present_apps) {
             let present = self.apps.get(app_id).map(|app| &app.range);
             let first_present = (present.filter(|range| !range.is_empty()))
                 .map_or(listed.next_sequence, |range| range.first_sequence);
-            let first_required = start.map_or(listed.first_sequence, |_| from);
+            let first_required = match start {
+                Some(_) => from,
+                None => listed_starts.get(app_id).copied().unwrap_or(0),
+            };
             let absent_content = if first_required < first_present {
                 format!("sequences {first_required} to {}", first_present - 1)
             } else if start.is_none()
@@ -426,13 +489,6 @@ impl CheckedExport {
         }
         Ok(())
     }
-}
-
-/// A part keeps its open name until just after the manifest that seals it.
-fn find_part(directory: &Path, part_index: u32) -> PathBuf {
-    Some(get_open_path(directory, part_index))
-        .filter(|path| path.exists())
-        .unwrap_or_else(|| get_sealed_path(directory, part_index))
 }
 
 fn reject_file(path: &Path, error: &anyhow::Error) -> anyhow::Error {

@@ -1,0 +1,14 @@
+# A restarted export with `--since` skipped the blocks of its downtime
+
+**Found by** an independent test of the audit tools.
+
+**Symptom.** An export with `--app-id` and `--since 3s` ended before its first block. The next run started three seconds before its own time, and everything exited with 0.
+
+**Cause.** Until its first block, an export of chosen apps took its start from the latest run. A run that found no quorum recorded no start at all, with `--all` too.
+
+**Fix.** A later run can only lower the start, however it selects the apps. Before its first read, a run stores the time of `--since` in the manifest's `unresolved_since`,
+until some run has turned it into sequences. Only the local clock is known then, so the next run takes the earlier of that time and its own. Earlier releases ignore the field.
+
+**Cost.** An export without a block can no longer be moved forward with `--from`. That takes another directory.
+
+**Test.** `a_later_run_does_not_move_the_start_of_an_export`.
