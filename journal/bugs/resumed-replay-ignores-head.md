@@ -13,4 +13,4 @@ The ledger's auditor printed "all roots match" for an unknown app id, and now ex
 
 **Cost.** None.
 
-**Tests.** The last three of `clients/typescript/test/following.test.ts`, and "the auditor does not pass an unknown app" in `examples/ledger`.
+**Tests.** "a resumed replay fails unless its start is on the chain of the head" and the two after it in `clients/typescript/test/following.test.ts`, and "the auditor does not pass an unknown app" in `examples/ledger`.

@@ -292,3 +292,14 @@ test("a resumed stream of all apps reports each expired state once", async (cont
     [2n, 3n],
   ]);
 });
+
+// Passes only while the assertion of the correct behavior fails.
+test("known_issue_a_forged_head_of_an_old_epoch_is_refused", async (context) => {
+  const forged = synthetic.certifyState(APP_ID, undefined, Uint8Array.of(99), 0);
+  const scenario = { states: [forged], head: forged };
+  const client = await startGateway(context, scenario, { network: synthetic.network });
+  const sequences = await collectSequences(client.replayBlocks(APP_ID));
+  assert.throws(() => {
+    assert.ok(!sequences.includes(0), "the replay yielded a forged block");
+  }, /yielded a forged block/);
+});

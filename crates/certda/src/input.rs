@@ -2,7 +2,7 @@
 
 use crate::exit::ExitReason;
 use anyhow::{Context, Result, bail};
-use certda_client::{Client, Reader};
+use certda_client::{Client, ReadError, Reader};
 use certda_core::{
     Artifact, ArtifactError, Certificate, CertificateError, MAX_METADATA_BYTES, Network,
     RangeProofError, Verified, VerifiedArtifact,
@@ -126,6 +126,34 @@ pub async fn read_current_certificate(
         .with_context(describe_path)?
         .map_err(ArtifactError::from))
     .with_context(describe_path)
+}
+
+/// [`read_current_certificate`] for a command that reports the certificate's state. The keys of an old
+/// epoch may have leaked, so for such a state it returns the validators' certificate (S25).
+pub async fn read_confirmed_certificate(
+    path: &Path,
+    reader: &Reader,
+) -> Result<Verified<Certificate>> {
+    let certificate = read_current_certificate(path, reader.client()).await?;
+    let is_old = reader
+        .client()
+        .network
+        .get_latest()
+        .is_old_epoch(certificate.epoch);
+    let Some(header) = certificate.subject.state_header().filter(|_| is_old) else {
+        return Ok(certificate);
+    };
+    let context = format!(
+        "{}: the validators do not confirm sequence {} of the old epoch {}",
+        path.display(),
+        header.sequence,
+        certificate.epoch
+    );
+    match reader.get_state(header.app_id, header.sequence).await {
+        Ok(confirmed) if confirmed.subject == certificate.subject => Ok(confirmed),
+        Ok(_) | Err(ReadError::NotFound) => Err(ExitReason::Invalid.to_error(context)),
+        Err(error) => Err(anyhow::Error::new(error).context(context)),
+    }
 }
 
 fn reject_proof(path: &Path) -> anyhow::Error {

@@ -1,7 +1,7 @@
 //! `certda get`.
 
 use crate::exit::ExitReason;
-use crate::input::read_current_certificate;
+use crate::input::read_confirmed_certificate;
 use crate::options::GlobalOptions;
 use crate::output::{check_output, print_summary, write_output};
 use anyhow::{Context, Result};
@@ -80,7 +80,7 @@ async fn find_certificate(
             .with_context(|| format!("sequence {sequence} of app {app_id}"));
     }
     Ok(match &arguments.certificate {
-        Some(path) => Some(read_current_certificate(path, reader.client()).await?),
+        Some(path) => Some(read_confirmed_certificate(path, reader).await?),
         None => None,
     })
 }

@@ -2,7 +2,7 @@
 
 use super::certificate_summary::CertificateSummary;
 use crate::exit::ExitReason;
-use crate::input::{is_standard_stream, read_blob, read_certificate, read_current_certificate};
+use crate::input::{is_standard_stream, read_blob, read_certificate, read_confirmed_certificate};
 use crate::options::GlobalOptions;
 use crate::output::{check_output, print_summary, write_output};
 use crate::units::parse_size;
@@ -56,7 +56,7 @@ pub async fn run_prove(options: &GlobalOptions, arguments: ProveArguments) -> Re
     let (reader, offset, length) = (Reader::new(client), arguments.offset, arguments.length);
     let certificate = match (certificate_path, blob_path) {
         (Some(path), Some(_)) => Some(read_certificate(path, &network)?),
-        (Some(path), None) => Some(read_current_certificate(path, reader.client()).await?),
+        (Some(path), None) => Some(read_confirmed_certificate(path, &reader).await?),
         (None, _) => None,
     };
     let block = arguments.app_id.zip(arguments.sequence);

@@ -255,3 +255,34 @@ fn a_signal_ends_a_replay_whose_output_is_full() {
     wait_until(|| follower.try_wait().unwrap().is_some());
     assert_eq!(follower.wait().unwrap().code(), Some(3));
 }
+
+#[test]
+fn a_read_by_an_old_state_certificate_needs_the_confirmation_of_the_validators() {
+    let workspace = Workspace::with_localnet("--apps 1 --vote-window 6s");
+    let app_id = workspace.get_app_id();
+    forge_export(
+        &workspace,
+        "forged",
+        app_id.parse().unwrap(),
+        &["stored"; 2],
+    );
+    workspace.write_file("block", "stored");
+    workspace.run_json(&format!(
+        "post block --state-root {} --certificate genuine",
+        format_root(1)
+    ));
+    for seat in 0..2 {
+        workspace.run_json(&format!("localnet rotate-key --dir net {seat}"));
+    }
+    for command in ["get", "prove --offset 0 --length 1"] {
+        let command = format!("{command} --output output --certificate");
+        assert_eq!(
+            workspace.run_json(&format!("{command} genuine"))["sequence"],
+            0
+        );
+        for sequence in 0..2 {
+            let forged = format!("{command} forged/{app_id}/{sequence:012}.certificate");
+            workspace.assert_failure(&forged, 5, "do not confirm");
+        }
+    }
+}

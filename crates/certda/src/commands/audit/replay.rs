@@ -847,7 +847,15 @@ impl Replay {
         check_no_unverified_states(&summary.unverified_states)?;
         // A follower and an export may start at the next sequence, which they verify later.
         let requires_first_state = !self.arguments.follow && self.export.is_none();
-        let from = self.arguments.get_from_sequence().filter(|from| *from > 0);
+        let has_exported_states = self.export.as_ref().is_some_and(|export| {
+            (self
+                .apps
+                .keys()
+                .filter_map(|app_id| export.get_app(*app_id)))
+            .any(|app| !app.is_empty())
+        });
+        let from =
+            (self.arguments.get_from_sequence()).filter(|from| *from > 0 && !has_exported_states);
         let min_state_count = from.map(|from| from.saturating_add(requires_first_state.into()));
         check_range_exists(&self.apps, min_state_count.unwrap_or(0))?;
         check_no_missed_blocks(summary.missed_blocks)
