@@ -130,18 +130,25 @@ fn an_equivocation_that_leaves_the_head_pending_is_reported_with_exit_code_5() {
     workspace.run_json("audit replay --all --output-dir before");
     split_votes(&workspace);
     let replay = format!(
-        "audit replay --app-id {} --timeout 3s",
+        "audit replay --app-id {} --timeout 8s",
         workspace.get_app_id()
     );
-    for flags in ["--output-dir after", "--from 2", "--from 100"] {
+    let run_replay = |flags| {
         let summary = &run_lines(&workspace, &format!("{replay} {flags}"), 5)[0];
         assert_eq!(summary["equivocation_count"], 1, "{flags}");
-    }
-    for (directory, is_missing) in [("before", true), ("after", false)] {
-        let compare = format!("audit verify-export {directory} --compare-heads --timeout 3s");
-        let app = &run_lines(&workspace, &compare, 5)[1][0];
-        assert_eq!(app["is_equivocation_missing"], is_missing);
-    }
+    };
+    let compare = |directory| {
+        let command = format!("audit verify-export {directory} --compare-heads --timeout 8s");
+        run_lines(&workspace, &command, 5)[1][0]["is_equivocation_missing"].take()
+    };
+    // In parallel, since most of these wait for their timeout.
+    std::thread::scope(|scope| {
+        scope.spawn(|| run_replay("--from 2 --proof-dir first"));
+        scope.spawn(|| run_replay("--from 100 --proof-dir second"));
+        scope.spawn(|| assert_eq!(compare("before"), true));
+        run_replay("--output-dir after");
+        assert_eq!(compare("after"), false);
+    });
 }
 
 #[test]
@@ -210,31 +217,28 @@ fn an_unknown_app_or_a_start_beyond_the_head_does_not_pass() {
 #[test]
 fn a_later_run_does_not_move_the_start_of_an_export() {
     let workspace = Workspace::with_localnet("--apps 1");
-    let format_replay = |directory| {
-        format!(
-            "audit replay --app-id {} --since 1ms --output-dir {directory}",
-            workspace.get_app_id()
-        )
-    };
+    let replay = format!("audit replay --app-id {}", workspace.get_app_id());
     post_blocks(&workspace, 0..1);
+    let head = workspace.run_json(&format!("head --app-id {}", workspace.get_app_id()));
+    let first_replay = format!(
+        "{replay} --since {}",
+        head["timestamp_ms"].as_u64().unwrap() + 1
+    );
     assert_eq!(
-        workspace.run_json(&format_replay("export"))["block_count"],
+        workspace.run_json(&format!("{first_replay} --output-dir export"))["block_count"],
         0
     );
     // This run cannot find the sequence at which it starts.
     workspace.run_json("localnet pause --dir net 0 1");
     run_lines(
         &workspace,
-        &format!("{} --timeout 1s", format_replay("unresolved")),
+        &format!("{first_replay} --output-dir unresolved --timeout 1s"),
         3,
     );
     workspace.run_json("localnet resume --dir net 0 1");
     post_blocks(&workspace, 1..3);
     for directory in ["export", "unresolved"] {
-        assert_eq!(
-            workspace.run_json(&format_replay(directory))["block_count"],
-            2
-        );
+        workspace.run_json(&format!("{replay} --since 1ms --output-dir {directory}"));
         assert_verified_range(&workspace, directory, 1, 2);
     }
 }

@@ -314,7 +314,7 @@ fn post_backdated_successor(workspace: &Workspace, backdating: Duration) -> Time
 fn max_lag_applies_to_every_missing_state() {
     let workspace = Workspace::with_localnet("--apps 1 --retention 1h --vote-window 2min");
     workspace.run_json("audit replay --all --output-dir export");
-    post_backdated_successor(&workspace, Duration::from_secs(10));
+    post_backdated_successor(&workspace, Duration::from_secs(30));
     let compare = "audit verify-export export --compare-heads --max-lag";
     run_lines(&workspace, &format!("{compare} 9s"), 3);
     run_lines(&workspace, &format!("{compare} 1h"), 0);

@@ -32,7 +32,7 @@ pub struct AppCoverage {
     pub has_equivocation: bool,
     /// Whether the validators did not know the app at the start, and no state has arrived since.
     pub is_unknown: bool,
-    /// The sequence after the last state that is known to exist.
+    /// The sequence after the last state that is known to exist, or is locked and precedes the range.
     pub state_count: u64,
     /// The sequence up to which the progress bar's length counts the app's blocks.
     pub counted_end_sequence: u64,

@@ -281,7 +281,7 @@ impl Replay {
             has_permanent_error: false,
             has_equivocation: false,
             is_unknown: is_unknown && !self.arguments.all,
-            state_count,
+            state_count: state_count.max(locked_end_sequence.min(options.from)),
             counted_end_sequence: options.from,
         };
         if options.follow && coverage.next_sequence < coverage.locked_end_sequence {
