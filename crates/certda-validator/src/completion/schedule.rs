@@ -84,7 +84,8 @@ struct Entry {
     last_voted_at: Instant,
     /// Earlier votes for this goal are resolved. `None` is before the start of the process.
     resolved_until: Option<Instant>,
-    /// The initial `resolved_until` of this goal's first vote.
+    /// The initial `resolved_until` of this goal's first vote. For the blob of a renewal, the first
+    /// vote is the earliest one that the header's completions have neither resolved nor given up.
     first_voted_after: Option<Instant>,
     /// The store's `damage_count` before this goal's first vote. `None` for a vote from before the start.
     initial_damage_count: Option<u64>,
@@ -533,6 +534,10 @@ impl Schedule {
             Outcome::Expired => CERTIFICATE_TIMEOUT + turn_delay,
             Outcome::ShortOfVotes => {
                 (entry.inconclusive_since, entry.is_given_up) = (None, false);
+                // This outcome is never given up, so a later proposal must not replace the awaited one.
+                if !is_state || entry.vote.is_ancestor {
+                    entry.selected = Some(Box::new((task.body.clone(), task.selected_at)));
+                }
                 entry.record_failure(&task.goal, now) + stagger
             }
             Outcome::ShortOfHolders | Outcome::FragmentLost | Outcome::Inconclusive => {
@@ -552,6 +557,17 @@ impl Schedule {
         entry.phase = Phase::Waiting {
             due_at: now + delay,
         };
+        if let Goal::State(header) = task.goal
+            && entry.vote.is_renewal
+        {
+            let resolved_until = match outcome {
+                Outcome::Resolved => Some(task.selected_at),
+                Outcome::ShortOfHolders | Outcome::FragmentLost => closed_until,
+                _ => entry.is_given_up.then_some(task.started_at),
+            };
+            let blob = (self.apps.get_mut(&app_id)?).get_mut(&Goal::HeaderBlob(header))?;
+            blob.first_voted_after = blob.first_voted_after.max(resolved_until);
+        }
         None
     }
 

@@ -35,6 +35,7 @@ mod recovery;
 mod refills;
 mod relocations;
 mod repeated_proposals;
+mod repeating_apps;
 mod replaced_disks;
 mod replacements;
 mod retention_changes;
