@@ -59,6 +59,14 @@ groups:
           summary: Validator {{ $labels.instance }} has lost the segments in {{ $labels.directory }}
           runbook: docs/runbooks.md#several-disks
 
+      - alert: CertdaValidatorDirectoryProblem
+        expr: certda_validator_directory_problem == 1 unless certda_validator_directory_failed == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Validator {{ $labels.instance }} reports a problem with {{ $labels.directory }}
+          runbook: docs/runbooks.md#several-disks
+
       - alert: CertdaValidatorDiskFull
         expr: certda_validator_disk_full == 1
         labels: {severity: critical}

@@ -84,6 +84,21 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'certda_validator_directory_problem{instance="bad", directory="/mnt/a"}', values: 0 1x30}
+      - {series: 'certda_validator_directory_failed{instance="bad", directory="/mnt/a"}', values: 0x30}
+      - {series: 'certda_validator_directory_problem{instance="bad", directory="/mnt/b"}', values: 0 1x30}
+      - {series: 'certda_validator_directory_failed{instance="bad", directory="/mnt/b"}', values: 0 1x30}
+    alert_rule_test:
+      - alertname: CertdaValidatorDirectoryProblem
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {instance: bad, directory: /mnt/a, severity: warning}
+            exp_annotations:
+              summary: Validator bad reports a problem with /mnt/a
+              runbook: docs/runbooks.md#several-disks
+
+  - interval: 1m
+    input_series:
       - {series: 'certda_validator_disk_full{instance="bad"}', values: 0 1x30}
       - {series: 'certda_validator_disk_full{instance="good"}', values: 0x30}
     alert_rule_test:

@@ -73,6 +73,14 @@ pub struct ValidatorStatus {
     pub suspended_app_count: u64,
 }
 
+impl ValidatorStatus {
+    /// Whether the validator has recovered, votes and serves reads. The state `Ready` alone also
+    /// holds with a failed disk or a wrong clock.
+    pub fn is_ready_and_healthy(&self) -> bool {
+        self.state == ValidatorState::Ready && self.accepts_writes && self.problem.is_none()
+    }
+}
+
 /// A validator's part in the choice of the next amendment.
 #[derive(
     Clone,

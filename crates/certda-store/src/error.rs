@@ -97,3 +97,8 @@ pub(crate) fn is_absent(error: &io::Error) -> bool {
     use io::ErrorKind::{NotConnected, NotFound};
     matches!(error.kind(), NotFound | NotConnected)
 }
+
+/// For an `operation` that writes nothing, and whose failure has a cost.
+pub(crate) fn repeat_after_error<T>(operation: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    operation().or_else(|_| operation())
+}

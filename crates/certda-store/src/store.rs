@@ -46,6 +46,8 @@ pub struct Store {
     /// Copies from the index, for the methods that never block on the disk.
     pub(crate) published: Mutex<(StoreStatistics, Timestamp, Option<Retention>)>,
     proven_horizon_ms: AtomicU64,
+    /// See [`Disk::open_index_disk`].
+    pub(crate) index_disk: Option<Arc<dyn Disk>>,
     /// These two are last, so that the directory stays locked until the index is closed.
     pub(crate) files: SegmentFiles,
     pub(crate) disk: Arc<dyn Disk>,
@@ -129,6 +131,7 @@ impl Store {
             has_unfinished_fold: AtomicBool::new(false),
             mark: Mutex::new(mark),
             proven_horizon_ms: AtomicU64::new(0),
+            index_disk: disk.open_index_disk()?,
             files,
             disk,
         };
@@ -279,6 +282,7 @@ impl Store {
         StoreStatistics {
             write_error: write_error.or(statistics.write_error),
             lacks_space: self.log.lacks_space(),
+            blocking_checkpoint: self.log.get_blocking_checkpoint(),
             committed_bytes: self.log.get_committed().bytes,
             ..statistics
         }

@@ -69,6 +69,8 @@ pub struct StoreStatistics {
     pub scrubbed_bytes: u64,
     /// The free space is still too small for an append that did not fit. Smaller ones may succeed.
     pub lacks_space: bool,
+    /// Set once an append was refused because too much waits for a checkpoint. Identifies that checkpoint.
+    pub blocking_checkpoint: Option<LogPosition>,
     /// Why appends are refused, if they are.
     pub write_error: Option<StoreError>,
     pub(crate) data_directory: DirectoryStatistics,

@@ -77,7 +77,8 @@ impl Validator {
     pub fn list_directories(&self) -> Vec<DirectoryStatus> {
         let mut directories = self.store.get_directory_statistics();
         directories[0].name = DATA_DIRECTORY_NAME.to_owned();
-        directories[0].problem = self.find_disk_problem().map(|problem| problem.to_string());
+        let problem = self.find_disk_problem().map(|problem| problem.to_string());
+        directories[0].problem = problem.or_else(|| self.find_data_directory_warning());
         Vec::from_iter(directories.into_iter().map(|directory| DirectoryStatus {
             state: match (directory.has_failed, directory.is_retiring) {
                 (true, _) => DirectoryState::Failed,
@@ -94,8 +95,19 @@ impl Validator {
         }))
     }
 
-    /// For the public status, whose length must not grow with the number of directories.
+    /// What keeps the background work in the data directory from finishing, while votes continue.
+    fn find_data_directory_warning(&self) -> Option<String> {
+        self.health.disk.find_relocation_problem()
+    }
+
     pub(crate) fn find_directory_warning(&self) -> Option<String> {
+        let warnings = (self.find_segment_directory_warning().into_iter())
+            .chain(self.find_data_directory_warning());
+        warnings.reduce(|joined, warning| format!("{joined}. {warning}"))
+    }
+
+    /// For the public status, whose length must not grow with the number of directories.
+    fn find_segment_directory_warning(&self) -> Option<String> {
         let directories = self.store.get_directory_statistics();
         let mut problems = (directories.iter())
             .filter_map(|directory| Some((&directory.name, directory.problem.as_ref()?)));

@@ -69,14 +69,12 @@ impl Validator {
         while self.network.has_expiry() {
             sleep_until(next_step_at).await;
             let started_at = Instant::now();
-            let has_work = self.relocate_records().await.unwrap_or_else(|error| {
-                tracing::debug!(%error, "relocation step failed");
-                false
-            });
+            let result = self.relocate_records().await;
+            self.health.disk.record_relocation_step(&result);
             next_step_at = started_at
-                + match has_work {
-                    true => RELOCATION_STEP_INTERVAL,
-                    false => CHECKPOINT_INTERVAL,
+                + match result {
+                    Ok(true) => RELOCATION_STEP_INTERVAL,
+                    _ => CHECKPOINT_INTERVAL,
                 };
         }
     }

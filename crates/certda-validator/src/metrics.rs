@@ -291,8 +291,8 @@ impl Validator {
             ),
             (
                 "disk_stalled",
-                "1 while writes and syncs do not complete",
-                f64::from(disk_problem == Some(DiskProblem::Stalled)),
+                "1 while syncs, checkpoints or reads do not complete",
+                f64::from(matches!(disk_problem, Some(DiskProblem::Stalled(_)))),
             ),
             (
                 "disk_slow",

@@ -8,7 +8,7 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::serve::Listener;
 use axum::{Json, Router};
-use certda_core::{ValidatorState, ValidatorStatus};
+use certda_core::ValidatorStatus;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
@@ -81,9 +81,11 @@ fn create_router(validator: Arc<Validator>) -> Router {
             validator.encode_metrics(),
         )
     };
-    let get_health = async |State(validator): Shared| report_status(&validator, |_| true);
+    let get_health = async |State(validator): Shared| {
+        report_status(&validator, |status| status.problem.is_none())
+    };
     let get_readiness = async |State(validator): Shared| {
-        report_status(&validator, |status| status.state == ValidatorState::Ready)
+        report_status(&validator, ValidatorStatus::is_ready_and_healthy)
     };
     Router::new()
         .route("/metrics", get(get_metrics))
@@ -104,7 +106,7 @@ fn report_status(
     condition: fn(&ValidatorStatus) -> bool,
 ) -> impl IntoResponse + use<> {
     let status = validator.get_status();
-    let is_ok = status.problem.is_none() && condition(&status);
+    let is_ok = condition(&status);
     (
         if is_ok {
             StatusCode::OK

@@ -20,8 +20,9 @@ impl Validator {
         blob_ids: Arc<Vec<BlobId>>,
         limits: ReadLimits,
     ) -> Result<ReadOutput, Refusal> {
-        let validator = self.clone();
+        let (validator, pending_read) = (self.clone(), self.health.disk.start_read());
         let read = move |store: &Store| {
+            let _pending_read = pending_read;
             let (mut answers, mut byte_count) = (Vec::new(), 0);
             while answers.len() < blob_ids.len() && byte_count <= limits.list_bytes {
                 let remaining_ids = &blob_ids[answers.len()..];

@@ -16,7 +16,9 @@ pub(crate) use marker::{LogStamp, check_marker_absent, is_directory_readable};
 pub(crate) use transfer::remove_temporary_files;
 
 use crate::disk::{Disk, DiskFile, SegmentDirectory};
-use crate::error::{allow_missing, is_absent, is_read_only, is_transient, make_transient};
+use crate::error::{
+    allow_missing, is_absent, is_read_only, is_transient, make_transient, repeat_after_error,
+};
 use crate::index::Index;
 use crate::log::SegmentId;
 use crate::log::segment::{format_segment_name, parse_file_name};
@@ -41,11 +43,6 @@ fn list_moved_files(disk: &dyn Disk) -> io::Result<BTreeSet<(SegmentId, u64)>> {
         (format_moved_name(segment_id, salt) == *name).then_some((segment_id, salt))
     };
     Ok(disk.list_files()?.iter().filter_map(parse_name).collect())
-}
-
-/// For an `operation` whose failure counts as a loss.
-fn repeat_after_error<T>(operation: impl Fn() -> io::Result<T>) -> io::Result<T> {
-    operation().or_else(|_| operation())
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -288,6 +288,18 @@ impl Disk for DirectoryDisk {
         Ok(())
     }
 
+    fn open_index_disk(&self) -> io::Result<Option<Arc<dyn Disk>>> {
+        let path = self.path.join(INDEX_DIRECTORY);
+        let directory = allow_missing(File::open(&path)).map_err(describe_error("open", &path))?;
+        match directory {
+            Some(directory) if directory.metadata()?.dev() != self.directory.metadata()?.dev() => {
+                let disk = Self::lock(&path, directory, "index directory")?;
+                Ok(Some(Arc::new(disk)))
+            }
+            _ => Ok(None),
+        }
+    }
+
     fn list_segment_directories(&self) -> Vec<SegmentDirectory> {
         self.segment_directories.clone()
     }

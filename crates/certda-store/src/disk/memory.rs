@@ -35,6 +35,7 @@ pub(super) struct DiskState {
     pub unreadable_range: Option<(String, Range<u64>)>,
     /// Each with whether it is retiring.
     pub segment_directories: Vec<(MemoryDisk, bool)>,
+    pub index_disk: Option<MemoryDisk>,
     pub lookup_hook: Option<Arc<dyn Fn() + Send + Sync>>,
     pub space_hook: Option<Arc<dyn Fn() + Send + Sync>>,
     /// With the epoch of the handle that set it. The next batch applies it, as a merge would.
@@ -163,6 +164,11 @@ impl MemoryDisk {
         self.state.lock().segment_directories = directories;
     }
 
+    /// Sets the disk that later starts probe and measure as the index's. The entries stay on this one.
+    pub fn set_index_disk(&self, disk: Self) {
+        self.state.lock().index_disk = Some(disk);
+    }
+
     fn create_handle(&self, state: &DiskState, inode: u64) -> MemoryHandle {
         MemoryHandle {
             state: self.state.clone(),
@@ -257,6 +263,11 @@ impl Disk for MemoryDisk {
         state.content.corrupt_keys.clear();
         state.content.index_bytes = 0;
         Ok(())
+    }
+
+    fn open_index_disk(&self) -> io::Result<Option<Arc<dyn Disk>>> {
+        let disk = self.state.lock().index_disk.clone();
+        Ok(disk.map(|disk| Arc::new(disk) as _))
     }
 
     fn list_segment_directories(&self) -> Vec<SegmentDirectory> {

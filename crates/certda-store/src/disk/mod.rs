@@ -65,6 +65,10 @@ pub trait Disk: Send + Sync + 'static {
     /// Opens the index, or creates an empty one. At most one handle exists at a time.
     fn open_index(&self) -> io::Result<Arc<dyn KeyValueIndex>>;
     fn remove_index(&self) -> io::Result<()>;
+    /// The directory of the index, if it is on another file system.
+    fn open_index_disk(&self) -> io::Result<Option<Arc<dyn Disk>>> {
+        Ok(None)
+    }
     /// Those that extend this data directory.
     fn list_segment_directories(&self) -> Vec<SegmentDirectory> {
         Vec::new()

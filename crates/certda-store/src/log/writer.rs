@@ -40,6 +40,8 @@ struct Buffer {
     space_limit_bytes: u64,
     /// The largest append that passed that limit, until as many bytes are free.
     refused_bytes: u64,
+    /// Whether an append was refused for the distance from `checkpointed`.
+    is_checkpoint_awaited: bool,
     error: Option<StoreError>,
     /// The newer generation first.
     recent_fragments: [HashMap<BlobId, FragmentInfo>; 2],
@@ -183,7 +185,13 @@ impl Log {
     }
 
     pub fn set_checkpointed(&self, amount: LogAmount) {
-        self.buffer.lock().checkpointed = amount;
+        let mut buffer = self.buffer.lock();
+        (buffer.checkpointed, buffer.is_checkpoint_awaited) = (amount, false);
+    }
+
+    pub fn get_blocking_checkpoint(&self) -> Option<LogPosition> {
+        let buffer = self.buffer.lock();
+        (buffer.is_checkpoint_awaited).then_some(LogPosition(buffer.checkpointed.record_count))
     }
 
     pub fn get_recent_fragment(&self, blob_id: BlobId) -> Option<FragmentInfo> {
@@ -225,9 +233,13 @@ impl Buffer {
         }
         if self.appended.bytes - self.committed.bytes >= MAX_BUFFERED_BYTES
             || total.record_count - self.committed.record_count > MAX_GROUP_RECORD_COUNT
-            || total.record_count - self.checkpointed.record_count > MAX_BACKLOG_RECORD_COUNT
+        {
+            return Err(StoreError::BacklogFull);
+        }
+        if total.record_count - self.checkpointed.record_count > MAX_BACKLOG_RECORD_COUNT
             || total.bytes - self.checkpointed.bytes > MAX_BACKLOG_BYTES
         {
+            self.is_checkpoint_awaited = true;
             return Err(StoreError::BacklogFull);
         }
         self.appended = total;

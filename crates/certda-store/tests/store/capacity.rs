@@ -166,7 +166,9 @@ fn the_backlog_is_bounded_until_a_commit_and_a_checkpoint() {
     }
     store.commit().unwrap();
     assert_eq!(count_appends(block.to_lock_record()), 0);
+    assert!(store.get_statistics().blocking_checkpoint.is_some());
     store.maintain_storage(START, Duration::ZERO).unwrap();
+    assert_eq!(store.get_statistics().blocking_checkpoint, None);
     store.append(&block.to_records()).unwrap();
 }
 

@@ -3,6 +3,7 @@
 use crate::fixture::*;
 use certda_core::*;
 use certda_net::{Environment, JobClass};
+use certda_store::{MemoryDisk, Store};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -63,6 +64,44 @@ async fn a_failed_disk_is_reported_without_traffic() {
     fixture.disk.fail_writes_after(Some(0));
     sleep(2 * SECOND).await;
     assert_health(&fixture, "storage_failed", Some("injected write error")).await;
+}
+
+/// Asserts that every report shows a problem that contains `expected_problem`.
+fn assert_problem(fixture: &Fixture, metric: &str, expected_problem: &str) {
+    let status = fixture.validator.get_status();
+    assert!(!status.accepts_writes, "{status:?}");
+    assert!(status.problem.unwrap().contains(expected_problem));
+    assert_metric(fixture, metric, true);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_disk_of_the_index_is_reported_without_traffic() {
+    let network = testing::create_network(4, Parameters::default());
+    let (disk, index_disk) = (MemoryDisk::new(), MemoryDisk::new());
+    Store::initialize(&disk, &network, VALIDATOR).unwrap();
+    disk.set_index_disk(index_disk.clone());
+    let fixture = Fixture::start_on_disk(network, disk).await;
+    index_disk.fail_reads(true);
+    sleep(2 * SECOND).await;
+    assert_problem(&fixture, "storage_failed", "injected read error");
+    index_disk.fail_reads(false);
+    sleep(2 * SECOND).await;
+    assert_health(&fixture, "storage_failed", None).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_reads_are_reported_while_syncs_work() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    fixture.host.hold_jobs(JobClass::Read);
+    let request = Request::GetFragments {
+        blob_ids: List(vec![BlobId::ZERO]),
+    };
+    let _response = send_request(&fixture.open_anonymous_session(), request).await;
+    sleep(12 * SECOND).await;
+    assert_problem(&fixture, "disk_stalled", "no read ends");
+    fixture.host.release_jobs();
+    sleep(2 * SECOND).await;
+    assert_health(&fixture, "disk_stalled", None).await;
 }
 
 #[tokio::test(start_paused = true)]
