@@ -185,6 +185,11 @@ impl GatewayContext {
         (self.run_lookup(async |reader: Reader| reader.update_network().await)).await
     }
 
+    /// See [`Reader::fetch_epoch`].
+    pub async fn fetch_epoch(&self, epoch: u64) -> Result<Arc<Network>, ApiError> {
+        (self.run_lookup(async move |reader: Reader| reader.fetch_epoch(epoch).await)).await
+    }
+
     /// Looks up the state at `sequence`, or the head for `None`, within the app's share.
     pub async fn look_up_state(
         &self,

@@ -525,6 +525,20 @@ async fn a_certificate_of_an_unknown_epoch_is_invalid_only_after_a_quorums_answe
     assert_eq!(verify().await.unwrap().unwrap(), certificate);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_certificate_of_a_later_epoch_verifies_without_a_quorum() {
+    let epochs = Epochs::new(None);
+    let later = advance_epochs(&epochs.network.network, 1);
+    let certificate = testing::certify_statement(&later, epochs.states[0].subject, Timestamp(1));
+    let reader = epochs.create_reader();
+    epochs.seats.lock().networks.fill(later);
+    epochs.network.set_behavior(0..4, Behavior::Silent);
+    let result = reader
+        .verify_certificate(certificate.clone().into_inner())
+        .await;
+    assert_eq!(result.unwrap().unwrap(), certificate);
+}
+
 #[test]
 fn the_cache_never_goes_back_and_refuses_a_rival_history() {
     let directory = tempfile::tempdir().unwrap();

@@ -132,7 +132,8 @@ pub async fn get_payload(
         // Once a quorum has answered, no certificate of a still unknown epoch existed at this request.
         if origin.epoch > context.client.network.epoch().to_u64() {
             let cause = format!("the commitment names the unknown epoch {}", origin.epoch);
-            confirm_committee(&context, &cause).await?;
+            let result = context.fetch_epoch(origin.epoch).await;
+            result.map_err(|error| describe_unconfirmed_committee(&context, &cause, error))?;
         }
     }
     let is_network_confirmed = commitment.origin.is_some() || context.is_network_id_pinned;
@@ -184,16 +185,18 @@ fn check_network_id(context: &GatewayContext, network_id: NetworkId) -> Result<(
 
 /// Under a wrong or outdated network file valid certificates fail, so a verdict needs a quorum of
 /// validators that have just accepted the network id and the epoch.
-async fn confirm_committee(context: &GatewayContext, cause: &str) -> Result<(), ApiError> {
+fn describe_unconfirmed_committee(
+    context: &GatewayContext,
+    cause: &str,
+    error: ApiError,
+) -> ApiError {
     let network = &context.client.network;
-    context.update_network().await.map(drop).map_err(|error| {
-        error.reason.with_message(format!(
-            "{cause}, but no quorum has confirmed the network id {} of this gateway's network file, and epoch {}: {}",
-            network.id(),
-            network.epoch(),
-            error.message
-        ))
-    })
+    error.reason.with_message(format!(
+        "{cause}, but no quorum has confirmed the network id {} of this gateway's network file, and epoch {}: {}",
+        network.id(),
+        network.epoch(),
+        error.message
+    ))
 }
 
 async fn create_drop_response(
@@ -202,7 +205,8 @@ async fn create_drop_response(
     cause: impl ToString,
 ) -> Result<Response, ApiError> {
     let msg = cause.to_string();
-    confirm_committee(context, &msg).await?;
+    let result = context.update_network().await;
+    result.map_err(|error| describe_unconfirmed_committee(context, &msg, error))?;
     let verdict = DropVerdict { status_code, msg };
     Ok((StatusCode::IM_A_TEAPOT, Json(verdict)).into_response())
 }
