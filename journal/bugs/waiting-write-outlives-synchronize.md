@@ -9,7 +9,7 @@
 
 **Fix.** `synchronize` first ends the app's earlier block and state requests on its gateway with 503 `preempted`, and waits until they are dropped.
 
-**On another gateway.** That gateway learns of the synchronization only when its own round is refused, and must then decide whether each request came before or after it.
+**On another gateway.** The rules that compare clocks were [later replaced](correct-post-is-preempted.md) by the validators' ages of their marks. That gateway learns of the synchronization only when its own round is refused, and must then decide whether each request came before or after it.
 
 | Rule | |
 |---|---|

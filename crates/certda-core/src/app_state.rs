@@ -95,6 +95,7 @@ impl AppState {
             intents: self.intents.clone(),
             locks: self.locks.clone(),
             grant: self.grant.clone(),
+            mark_age_ms: None,
         }
     }
 

@@ -231,4 +231,7 @@ pub struct RoundPromise {
     pub locks: Locks,
     /// The one that the validator enforces, which may be later than the writer's.
     pub grant: Option<AppGrant>,
+    /// The time from the acceptance of the mark in `intents` to this answer, on a monotonic clock.
+    /// `None` if the validator's process has not accepted that mark from its writer.
+    pub mark_age_ms: Option<u64>,
 }

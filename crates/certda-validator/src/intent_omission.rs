@@ -33,6 +33,7 @@ impl Validator {
             intents: state.intents.clone(),
             locks: Locks::EMPTY,
             grant: None,
+            mark_age_ms: None,
         })))
     }
 

@@ -9,6 +9,7 @@ use crate::validator::Validator;
 use crate::voting::{StartedWrite, VerifiedRequest};
 use certda_core::{
     AppState, Certificate, Intent, IntentKind, Mark, Record, Refusal, RoundPromise, WriterRound,
+    to_milliseconds,
 };
 use certda_store::LogPosition;
 use std::sync::Arc;
@@ -31,6 +32,8 @@ impl Validator {
             Ok(())
         })?;
         self.sync_decision(position).await?;
+        let mark_age = (promise.intents.mark).and_then(|mark| account.get_mark_age(mark.round));
+        promise.mark_age_ms = mark_age.map(to_milliseconds);
         Ok(promise)
     }
 
@@ -84,6 +87,7 @@ impl Validator {
             }
             (decision, _) => decision?,
         };
+        account.record_mark(mark.round);
         self.sync_decision(position).await
     }
 

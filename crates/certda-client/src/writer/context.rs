@@ -4,6 +4,7 @@ use super::admission::Admission;
 use super::clock_offset::ClockOffset;
 use super::collector::QuorumCollector;
 use super::error::WriteError;
+use super::mark_times::MarkTimes;
 use super::observations::Observations;
 use super::retrieval::{BlobOffers, RetrievalBudget};
 use super::submission::Submissions;
@@ -42,6 +43,7 @@ pub(super) struct Context {
     pub inherited_headers: Mutex<BTreeMap<u64, StateHeader>>,
     pub admission: Arc<Admission>,
     pub observations: Mutex<Observations>,
+    pub mark_times: Mutex<MarkTimes>,
     pub clock_offset: Mutex<ClockOffset>,
     pub submissions: Submissions,
     pub offers: BlobOffers,
@@ -71,6 +73,7 @@ impl Context {
             admission: Admission::new(key.get_app_id(), quota, client.congestion_window.clone()),
             inherited_headers: Mutex::default(),
             observations: Mutex::default(),
+            mark_times: Mutex::default(),
             clock_offset: Mutex::default(),
             submissions: Submissions::new(client.clone()),
             offers: BlobOffers::default(),

@@ -255,7 +255,6 @@ impl Driver {
             (self.calls.0.iter()).any(|call| matches!(call.kind, CallKind::Synchronize));
         let round = self.rounds.sign_next_round(&context, is_for_synchronize);
         self.chain.begin_takeover(round);
-        self.preconditions.record_takeover_start(round);
         self.round_index = self.calls.get_end_index();
         self.view_index = self.round_index;
         self.round_started_at = context.client.environment.now();
@@ -440,7 +439,6 @@ impl Driver {
                 let is_contended = self.calls.0.iter().any(|call| call.has_held_round);
                 self.rounds
                     .handle_preemption(&self.context, &round, is_contended);
-                self.preconditions.record_preemption(*round);
                 (self.calls).fail_calls(&WriteError::Preempted, |call| call.has_held_round);
             }
             Interruption::Superseded(head) => self.chain.adopt_head(&head),

@@ -188,6 +188,11 @@ impl Exchange {
         self.attempt.timestamp
     }
 
+    /// Of the attempt.
+    pub fn get_start_time(&self) -> Instant {
+        self.attempt.started_at
+    }
+
     /// Since the start of the attempt.
     pub fn get_elapsed(&self) -> Duration {
         self.attempt.started_at.elapsed()

@@ -26,6 +26,7 @@ mod first_attempt;
 mod flush;
 mod history;
 mod legacy_log;
+mod mark_times;
 mod observations;
 mod path_probe;
 mod precondition;
@@ -167,9 +168,9 @@ impl Writer {
     /// retry of one.
     ///
     /// It waits 1 s before the client's timeout starts. That ends the posts which reached other
-    /// writers just before the call, although their clocks differ. Synchronize many apps concurrently.
+    /// writers just before the call, on any clocks. Synchronize many apps concurrently.
     pub async fn synchronize(&self) -> Result<u64, WriteError> {
-        tokio::time::sleep(precondition::MAX_PROMPT_POST_AGE).await;
+        tokio::time::sleep(precondition::SYNCHRONIZATION_DELAY).await;
         self.queue
             .synchronize_chain(self.context.compute_deadline())
             .await

@@ -2,7 +2,7 @@
 
 use super::collector::FIRST_BACKOFF;
 use super::context::Context;
-use certda_core::{Timestamp, WriterRound};
+use certda_core::WriterRound;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -12,9 +12,9 @@ const BACKOFF_ROUND_TRIP_COUNT: u32 = 16;
 const HANDOVER_ROUND_TRIP_COUNT: u32 = 4;
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
-/// When `round` was signed, on its writer's clock. The nonce begins with the number's lead over that clock.
-pub(super) fn get_signing_time(round: &WriterRound) -> Timestamp {
-    Timestamp(round.number.saturating_sub(round.nonce.0))
+/// Whether a `synchronize` has taken `round`.
+pub(super) fn is_synchronization(round: &WriterRound) -> bool {
+    round.nonce.0 != 0
 }
 
 pub(super) struct RoundSchedule {
@@ -46,14 +46,13 @@ impl RoundSchedule {
 
     /// The clock is a guess at a number above the other writers'. A wrong one costs a round trip.
     ///
-    /// With `is_for_synchronize`, the round also outranks those that writers with faster clocks have
-    /// signed and not yet delivered.
+    /// With `is_for_synchronize`, the number is no earlier than the time of any correct clock.
     pub fn sign_next_round(&mut self, context: &Context, is_for_synchronize: bool) -> WriterRound {
         let now = context.get_corrected_time();
         let lead = context.get_max_clock_difference() * is_for_synchronize.into();
         let number = self.min_number.max((now + lead).0);
         self.min_number = number.saturating_add(1);
-        let nonce = (number - now.0, self.nonce);
+        let nonce = (is_for_synchronize.into(), self.nonce);
         WriterRound::sign(&context.key, context.network_id(), number, nonce)
     }
 

@@ -4,11 +4,12 @@ use super::call_queue::CallQueue;
 use super::calls::{BlobSource, Post};
 use super::context::Context;
 use super::error::WriteError;
-use super::precondition::{ClockReading, Precondition};
+use super::precondition::Precondition;
 use bytes::Bytes;
 use certda_core::{Certificate, StateRoot, Subject, Verified};
 use futures::FutureExt;
 use std::sync::Arc;
+use tokio::time::Instant;
 
 /// A post that has arrived, and still needs its content. See [`Writer::begin_post`](crate::Writer::begin_post).
 #[must_use]
@@ -22,7 +23,7 @@ pub struct StatePost {
 impl StatePost {
     pub(super) fn new(context: Arc<Context>, queue: Arc<CallQueue>, sequence: Option<u64>) -> Self {
         let precondition = Precondition {
-            arrived_at: ClockReading::read_clocks(&context),
+            arrived_at: Instant::now(),
             previous_state_root: None,
         };
         Self {

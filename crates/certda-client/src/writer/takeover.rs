@@ -45,7 +45,11 @@ pub(super) async fn collect_promises(
         let mut reports = Vec::new();
         for (validator, response) in responses {
             match response {
-                Response::RoundPromise(promise) => reports.push((validator, *promise)),
+                Response::RoundPromise(promise) => {
+                    let requested_at = exchange.get_start_time();
+                    (context.mark_times.lock()).record_promise(validator, &promise, requested_at);
+                    reports.push((validator, *promise));
+                }
                 _ => (exchange.collector())
                     .handle_invalid_response(validator, "the response is not RoundPromise"),
             }

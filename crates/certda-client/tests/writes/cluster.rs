@@ -92,6 +92,7 @@ impl Cluster {
             busy_until: Instant::now(),
             clock_skew_ms: 0,
             app_state: AppState::default(),
+            marked_at: None,
             fragments: Default::default(),
             copies_fragments: false,
             missing_fragment_answer: FragmentAnswer::NotFound,

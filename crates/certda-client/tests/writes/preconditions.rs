@@ -193,6 +193,8 @@ async fn a_prompt_post_is_preempted_by_a_synchronize_on_another_clock() {
         (false, 3_600_000),
         (true, -9000),
         (true, 9000),
+        (true, -3_600_000),
+        (true, 3_600_000),
     ] {
         let cluster = Cluster::new();
         let mut writer = start_writer_with_one_state(&cluster).await;
@@ -219,7 +221,7 @@ async fn a_takeover_that_was_cut_off_during_a_synchronize_on_a_lagging_clock_add
     let connections = cluster.disconnect_writers();
     let synchronize = async {
         sleep(Duration::from_millis(10)).await;
-        let result = open_skewed_writer(&cluster, -9000).synchronize().await;
+        let result = open_skewed_writer(&cluster, -30_000).synchronize().await;
         connections
             .iter()
             .for_each(|connection| connection.reopen());
@@ -272,31 +274,138 @@ async fn a_delayed_round_that_outranks_a_later_synchronize_adds_no_state() {
     }
 }
 
-/// As `certda synchronize` and then `certda post` do.
-async fn post_after_synchronize_with_new_writer(round_trip: Duration) -> WriteResult {
+/// As `certda synchronize` and then `certda post` do. The cluster delays only the responses.
+async fn post_after_synchronize_with_new_writer(pause_ms: u64, round_trip_ms: u64) -> WriteResult {
     let cluster = Cluster::new();
     cluster.start_writer().await;
-    cluster.set_round_trip(round_trip);
+    sleep(Duration::from_millis(pause_ms)).await;
+    cluster.set_round_trip(Duration::from_millis(round_trip_ms));
     (cluster.open_writer())
         .post_block(create_block(0), ROOT, Some(0))
         .await
 }
 
+/// The writer's first round is below that of `synchronize`.
 #[tokio::test(start_paused = true)]
 async fn a_new_writers_post_after_a_synchronize_succeeds_on_a_slow_network() {
-    let result = post_after_synchronize_with_new_writer(Duration::from_millis(900)).await;
-    assert_eq!(get_header(result).sequence, 0);
+    for (pause_ms, round_trip_ms) in [(0, 900), (100, 1100), (1000, 1900)] {
+        let result = post_after_synchronize_with_new_writer(pause_ms, round_trip_ms).await;
+        assert_eq!(get_header(result).sequence, 0);
+    }
 }
 
-/// The first round is below that of `synchronize`, and the post is over 1 s old at the second.
+#[tokio::test(start_paused = true)]
+async fn a_failover_without_a_synchronize_succeeds_after_slow_responses() {
+    let cluster = Cluster::new();
+    start_writer_with_one_state(&cluster).await;
+    cluster.set_round_trip(Duration::from_millis(1900));
+    let writer = cluster.open_writer();
+    let result = writer.post_block(create_block(1), ROOT, Some(1)).await;
+    assert_eq!(get_header(result).sequence, 1);
+}
+
+/// The writer observes the same if its requests are delayed instead, while a later `synchronize` runs.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: an earlier synchronize preempts the post")]
 async fn known_issue_a_slow_first_answer_after_a_synchronize_preempts_a_new_writer() {
-    let result = post_after_synchronize_with_new_writer(Duration::from_millis(1100)).await;
+    let result = post_after_synchronize_with_new_writer(0, 1100).await;
     assert!(
         !matches!(result, Err(WriteError::Preempted)),
         "known issue: an earlier synchronize preempts the post"
     );
+}
+
+/// The other writer's takeover only ends its stale post. One slow answer then causes a backoff of over 1 s.
+#[tokio::test(start_paused = true)]
+async fn a_post_after_its_writers_synchronize_succeeds_after_a_backoff() {
+    let cluster = Cluster::new();
+    let other_writer = start_writer_with_one_state(&cluster).await;
+    let stale_post = other_writer.begin_post(1);
+    let writer = cluster.open_writer();
+    cluster.set_round_trip(Duration::from_millis(200));
+    assert_eq!(writer.synchronize().await.unwrap(), 1);
+    cluster.set_round_trip(ROUND_TRIP);
+    let result = stale_post.post_block(create_block(1), ROOT).await;
+    assert_matches!(result, Err(WriteError::Preempted));
+    let result = writer.post_block(create_block(2), ROOT, Some(1)).await;
+    assert_eq!(get_header(result).sequence, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_upload_that_begins_after_a_synchronize_succeeds_on_any_clock() {
+    for skew_ms in [-3_600_000, 0, 3_600_000] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster).await;
+        (open_skewed_writer(&cluster, skew_ms).synchronize().await).unwrap();
+        let post = writer.begin_post(1);
+        sleep(Duration::from_secs(60)).await;
+        let result = post.post_block(create_block(1), ROOT).await;
+        assert_eq!(get_header(result).sequence, 1, "skew_ms {skew_ms}");
+    }
+}
+
+fn forget_mark_ages(cluster: &Cluster) {
+    ALL.for_each(|index| cluster.get_validator(index).marked_at = None);
+}
+
+/// Each attempt is a new process, as with `certda post`.
+#[tokio::test(start_paused = true)]
+async fn a_mark_from_a_fast_clock_does_not_keep_preempting_new_writers() {
+    for has_restarted_validators in [false, true] {
+        let cluster = Cluster::new();
+        let fast_writer = open_skewed_writer(&cluster, 86_400_000);
+        get_header(fast_writer.post_block(create_block(0), ROOT, Some(0)).await);
+        sleep(Duration::from_secs(15)).await;
+        cluster.set_round_trip(Duration::from_millis(600));
+        let post = async || {
+            (cluster
+                .open_writer()
+                .post_block(create_block(1), ROOT, Some(1)))
+            .await
+        };
+        if has_restarted_validators {
+            forget_mark_ages(&cluster);
+            assert_matches!(post().await, Err(WriteError::Preempted));
+        }
+        assert_eq!(get_header(post().await).sequence, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mark_without_an_age_is_dated_by_its_round() {
+    let cluster = Cluster::new();
+    start_writer_with_one_state(&cluster).await;
+    sleep(Duration::from_secs(60)).await;
+    let writer = cluster.open_writer();
+    let earlier_post = writer.begin_post(1);
+    (open_skewed_writer(&cluster, -9000).synchronize().await).unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let later_post = writer.begin_post(1);
+    sleep(Duration::from_secs(60)).await;
+    forget_mark_ages(&cluster);
+    let result = earlier_post.post_block(create_block(1), ROOT).await;
+    assert_matches!(result, Err(WriteError::Preempted));
+    let result = later_post.post_block(create_block(2), ROOT).await;
+    assert_eq!(get_header(result).sequence, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_false_age_of_a_mark_decides_nothing() {
+    let cluster = Cluster::new();
+    start_writer_with_one_state(&cluster).await;
+    let marked_at = cluster.get_validator(0).marked_at;
+    sleep(Duration::from_secs(60)).await;
+    let post = cluster.open_writer().begin_post(1);
+    cluster.open_writer().synchronize().await.unwrap();
+    cluster.get_validator(0).marked_at = marked_at;
+    let result = post.post_block(create_block(1), ROOT).await;
+    assert_matches!(result, Err(WriteError::Preempted));
+
+    let post = cluster.open_writer().begin_post(1);
+    sleep(Duration::from_secs(60)).await;
+    cluster.get_validator(0).marked_at = Some(tokio::time::Instant::now());
+    let result = post.post_block(create_block(1), ROOT).await;
+    assert_eq!(get_header(result).sequence, 1);
 }
 
 /// Also at the time that the number of the `synchronize` round names.

@@ -42,6 +42,8 @@ pub struct Validator {
     pub busy_until: Instant,
     pub clock_skew_ms: i64,
     pub app_state: AppState,
+    /// When it accepted the mark in `app_state`. A restart clears it.
+    pub marked_at: Option<Instant>,
     pub fragments: BTreeMap<BlobId, Fragment>,
     /// Keeps no slice of the writer's blob, as over a real connection.
     pub copies_fragments: bool,
@@ -126,7 +128,10 @@ impl Validator {
                 assert!(round.is_signed_by(round.app_id, network.id()));
                 (self.apply_decision(self.app_state.handle_round(round)))
                     .map(|()| {
-                        Response::RoundPromise(Box::new(self.app_state.create_round_promise()))
+                        Response::RoundPromise(Box::new(RoundPromise {
+                            mark_age_ms: self.marked_at.map(|at| to_milliseconds(at.elapsed())),
+                            ..self.app_state.create_round_promise()
+                        }))
                     })
                     .map_err(CallError::from)
             }
@@ -134,7 +139,11 @@ impl Validator {
                 assert!(mark.is_signed_by(mark.round.app_id, network.id()));
                 head.iter()
                     .for_each(|head| self.store_certificate(network, head));
-                to_response(self.apply_decision(self.app_state.handle_mark(**mark)))
+                let decision = self.app_state.handle_mark(**mark);
+                if decision.as_ref().is_ok_and(|own| own.record.is_some()) {
+                    self.marked_at = Some(Instant::now());
+                }
+                to_response(self.apply_decision(decision))
             }
             (_, Request::Prepare { intent, fragment }) => {
                 assert!(!intent.is_confirmed());

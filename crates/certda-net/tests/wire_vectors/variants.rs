@@ -262,6 +262,7 @@ pub fn list_responses() -> Vec<Response> {
             intents: create_intents(),
             locks: create_app_state().locks,
             grant: Some(create_grant()),
+            mark_age_ms: Some(1500),
         })),
         Response::AppsWithIntents {
             page: AppsPage {

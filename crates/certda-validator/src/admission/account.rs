@@ -92,6 +92,8 @@ struct AccountState {
     wasted_requests: RateLimiter,
     /// The last round whose signature was checked.
     verified_round: Option<WriterRound>,
+    /// The round of the last mark that the app has sent, and when it was accepted.
+    accepted_mark: Option<(WriterRound, Instant)>,
     has_sent_invalid_certificate: bool,
     /// Hashing a vote message to the curve is a third of a batched certificate check.
     messages: VecDeque<RecentVote>,
@@ -166,6 +168,7 @@ impl AppAccount {
             control_requests: RateLimiter::new(0, REQUEST_BURST),
             wasted_requests: RateLimiter::new(WASTED_REQUESTS_PER_SECOND, REQUEST_BURST),
             verified_round: None,
+            accepted_mark: None,
             has_sent_invalid_certificate: false,
             messages: VecDeque::new(),
             first_upload_at: None,
@@ -289,6 +292,19 @@ impl AppAccount {
             self.state.lock().verified_round = Some(round);
         }
         Ok(())
+    }
+
+    /// A repeated mark keeps the time of its first acceptance.
+    pub fn record_mark(&self, round: WriterRound) {
+        let accepted_mark = &mut self.state.lock().accepted_mark;
+        if accepted_mark.is_none_or(|(own, _)| own < round) {
+            *accepted_mark = Some((round, Instant::now()));
+        }
+    }
+
+    pub fn get_mark_age(&self, round: WriterRound) -> Option<Duration> {
+        let (own, accepted_at) = self.state.lock().accepted_mark?;
+        (own == round).then(|| accepted_at.elapsed())
     }
 
     /// Adds debt for work that the app caused.

@@ -80,6 +80,20 @@ async fn each_answer_waits_for_its_sync_and_survives_a_checkpoint() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_promise_reports_the_time_since_the_first_acceptance_of_its_mark() {
+    let (fixture, app, block) = start_with_block().await;
+    let [promise, mark, ..] = create_requests(&fixture, &app, &block, app.sign_round(1));
+    for expected_age_ms in [5000, 10_000] {
+        assert_eq!(call(&app.session, mark.clone()).await, Response::Done);
+        sleep(Duration::from_secs(5)).await;
+        let Response::RoundPromise(promise) = call(&app.session, promise.clone()).await else {
+            panic!("expected a RoundPromise");
+        };
+        assert_eq!(promise.mark_age_ms.unwrap() / 100, expected_age_ms / 100);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_round_or_mark_without_the_signature_of_its_app_is_refused() {
     let (fixture, app, block) = start_with_block().await;
     let round = app.sign_round(1);
