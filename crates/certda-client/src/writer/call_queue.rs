@@ -86,12 +86,16 @@ impl CallQueue {
         deadline: Instant,
     ) -> Result<Verified<Certificate>, WriteError> {
         let (context, source, state_root) = (&self.context, post.source.clone(), post.state_root);
-        let (_guard, answer) = self.send_call(CallKind::Post(post), sequence, deadline);
+        let (guard, answer) = self.send_call(CallKind::Post(post), sequence, deadline);
+        let answer = match answer.await {
+            Err(error) if context.offers.is_offer_used(guard.index) => Err(error.mark_sent()),
+            answer => answer,
+        };
         let Answer {
             sequence,
             certificate,
             is_new,
-        } = answer.await?;
+        } = answer?;
         let block = match &source {
             BlobSource::Block { blob, .. } => Some(blob.clone()),
             BlobSource::Certified(_) => None,
@@ -112,7 +116,7 @@ impl CallQueue {
         if let Some(blob) = block.filter(|_| !is_new)
             && !network.is_expired(&certificate, context.get_corrected_time())
         {
-            restore_blob(context, blob.await?, deadline).await?;
+            (restore_blob(context, blob.await?, deadline).await).map_err(WriteError::mark_sent)?;
         }
         self.history.lock().resolve_attempt(sequence, content);
         Ok(certificate)
@@ -144,6 +148,7 @@ impl CallQueue {
                     sequence,
                     state_root,
                     blob,
+                    is_used: Arc::default(),
                 },
             );
         }

@@ -131,7 +131,10 @@ impl Calls {
             match create_answer(call) {
                 Some(answer) => {
                     if let Some(call) = self.0.remove(position) {
-                        let _ = call.answer.send(answer);
+                        let _ = call.answer.send(match call.is_sent {
+                            true => answer.map_err(WriteError::mark_sent),
+                            false => answer,
+                        });
                     }
                 }
                 None => position += 1,

@@ -426,7 +426,10 @@ impl Driver {
             (self.chain.next_sequence(), self.chain.has_split_locks());
         let is_pending = !self.chain.is_window_empty() || self.history.lock().has_attempts();
         if let Interruption::UnreadableBlob { sequence, error } = &interruption {
-            (self.calls).fail_calls(error, |call| call.sequence == Some(*sequence));
+            // Another call for that sequence may have a readable blob.
+            (self.calls).fail_calls(error, |call| {
+                call.is_sent && call.sequence == Some(*sequence)
+            });
             self.calls.refuse_later_calls(Some(*sequence));
         }
         self.previous_wait = matches!(interruption, Interruption::Outdated)

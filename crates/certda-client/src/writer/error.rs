@@ -69,13 +69,14 @@ pub enum WriteError {
         /// So the outcome is unknown, and retrying the same call is safe.
         is_pending: bool,
     },
-    /// The timeout passed before the proposal was sent. Retrying the same call is safe.
+    /// The call stopped waiting for an earlier step. Its outcome is unknown, and retrying it is safe.
     #[error("timed out waiting for {stage}; retry later")]
     Timeout {
         /// What the call was waiting for.
         stage: &'static str,
     },
-    /// The call could not start within half of its timeout. Retrying it is safe.
+    /// The call could not start within half of its timeout, and adds no state. An earlier call for the
+    /// same block still may. Retrying it is safe.
     #[error("overloaded, and nothing was sent; retry later: {cause}")]
     Overloaded {
         /// The limit that was reached.
@@ -210,6 +211,16 @@ impl WriteError {
             *is_pending = true;
         }
         self
+    }
+
+    /// For the error of a call whose block validators have received.
+    pub(super) fn mark_sent(self) -> Self {
+        match self {
+            Self::Overloaded { .. } => Self::Timeout {
+                stage: "a turn to send the block again, whose outcome is unknown",
+            },
+            error => error.mark_pending(),
+        }
     }
 
     /// Whether the same call may succeed later. If not, the call adds no state to the chain,

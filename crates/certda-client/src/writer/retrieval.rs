@@ -8,6 +8,7 @@ use futures::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use tokio::sync::{Semaphore, mpsc, watch};
 
 const DEFAULT_BUDGET_BYTES: u32 = 48 << 20;
@@ -113,6 +114,8 @@ pub(super) struct BlobOffer {
     /// `None` if it is unknown.
     pub state_root: Option<StateRoot>,
     pub blob: LazyBlob,
+    /// Set once the blob is taken for a header, which may be certified because of it.
+    pub is_used: Arc<AtomicBool>,
 }
 
 /// By the index of the call that holds each.
@@ -132,24 +135,29 @@ impl BlobOffers {
         });
     }
 
+    pub fn is_offer_used(&self, index: u64) -> bool {
+        (self.0.borrow().get(&index)).is_some_and(|offer| offer.is_used.load(Ordering::Relaxed))
+    }
+
     /// Encodes only the offers that are likely to match: of the blocks without a sequence, the first
     /// one and those with the header's state root.
     pub async fn find_blob(&self, header: &StateHeader) -> Option<EncodedBlob> {
-        let blobs: Vec<_> = (self.0.borrow().values().enumerate())
+        let offers: Vec<_> = (self.0.borrow().values().enumerate())
             .filter(|(position, offer)| match offer.sequence {
                 Some(sequence) => sequence == header.sequence,
                 None => {
                     *position == 0 || offer.state_root.is_none_or(|own| own == header.state_root)
                 }
             })
-            .map(|(_, offer)| offer.blob.clone())
+            .map(|(_, offer)| offer.clone())
             .collect();
-        for blob in blobs {
+        for BlobOffer { blob, is_used, .. } in offers {
             if let Some(blob) = blob
                 .await
                 .ok()
                 .filter(|own| own.blob_id() == header.blob_id)
             {
+                is_used.store(true, Ordering::Relaxed);
                 return Some(blob);
             }
         }

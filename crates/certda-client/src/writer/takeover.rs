@@ -127,6 +127,7 @@ impl<'a> LoggedBlocks<'a> {
                 sequence: None,
                 state_root: None,
                 blob,
+                is_used: Arc::default(),
             };
             context.offers.insert_offer(u64::MAX - offset, offer);
         }

@@ -133,3 +133,58 @@ async fn waiting_later_sequences_do_not_take_the_quota_of_the_first() {
         assert_matches!(result, Ok(_) | Err(WriteError::Overloaded { .. }));
     }
 }
+
+/// A writer restarts its takeover after half of the retention, which takes all calls out of its window.
+fn create_cluster_with_short_retention() -> std::sync::Arc<Cluster> {
+    Cluster::with_parameters(Parameters {
+        retention: Some(TIMEOUT + TIMEOUT / 2),
+        vote_window: Duration::from_secs(3),
+        clock_allowance: Duration::from_secs(1),
+        ..Parameters::default()
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_was_sent_before_a_new_takeover_is_not_overloaded() {
+    let cluster = create_cluster_with_short_retention();
+    let writer = start_writer_with_one_state(&cluster).await;
+    cluster.set_fault(ALL, Fault::DropsStates);
+    let later_post = async {
+        sleep(Duration::from_millis(100)).await;
+        post_at_sequence(&writer, 2).await
+    };
+    let start_outage = async {
+        sleep(Duration::from_secs(1)).await;
+        cluster.set_fault(ALL, Fault::Silent);
+    };
+    let (first, second, ()) =
+        futures::join!(post_at_sequence(&writer, 1), later_post, start_outage);
+    assert_matches!(first, Err(WriteError::NoQuorum { .. }));
+    assert_matches!(second, Err(WriteError::Timeout { .. }));
+    cluster.clear_faults();
+    assert_eq!(cluster.open_writer().synchronize().await.unwrap(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_whose_block_a_takeover_has_taken_is_not_overloaded() {
+    let cluster = create_cluster_with_short_retention();
+    let writer = start_writer_with_one_state(&cluster).await;
+    crash_during_posts(&cluster, writer, 1..3, 0..0).await;
+    let blob_id = cluster.compute_blob_id(2);
+    ALL.for_each(|index| drop(cluster.get_validator(index).fragments.remove(&blob_id)));
+    cluster.set_fault(ALL, Fault::DropsConfirmations);
+    let writer = cluster.open_writer();
+    let later_posts = async {
+        sleep(Duration::from_millis(100)).await;
+        join(post_at_sequence(&writer, 2), post_at_sequence(&writer, 3)).await
+    };
+    let start_outage = async {
+        sleep(Duration::from_secs(1)).await;
+        assert!(cluster.get_validator(0).fragments.contains_key(&blob_id));
+        cluster.set_fault(ALL, Fault::Silent);
+    };
+    let (_, (second, third), ()) =
+        futures::join!(post_at_sequence(&writer, 1), later_posts, start_outage);
+    assert_matches!(second, Err(WriteError::Timeout { .. }));
+    assert_matches!(third, Err(WriteError::Overloaded { .. }));
+}
