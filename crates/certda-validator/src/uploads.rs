@@ -4,7 +4,7 @@
 //! takes them in one call. One that must wait, for its quota, its app's earlier uploads, the disk or
 //! another thread, takes the same steps in a future.
 
-use crate::admission::{AppAccount, ConnectionAccount, UploadKind};
+use crate::admission::{AppAccount, ConnectionAccount, UploadCost, UploadKind};
 use crate::answers::AnswerKind;
 use crate::promises::Promise;
 use crate::tuning::{MAX_INLINE_FRAGMENT_BYTES, PROPOSAL_QUEUE_TIMEOUT};
@@ -27,6 +27,8 @@ pub(crate) struct Upload {
     timestamp: Timestamp,
     fragment: Option<Fragment>,
     body: UploadBody,
+    /// Set by `charge_upload` if it charges nothing for the blob, because that is stored.
+    is_blob_paid: bool,
 }
 
 enum UploadBody {
@@ -40,6 +42,7 @@ struct CheckedUpload {
     kind: UploadKind,
     subject: Subject,
     timestamp: Timestamp,
+    is_blob_paid: bool,
     request: VerifiedRequest,
     window: WindowCheck,
 }
@@ -59,6 +62,7 @@ impl Upload {
             timestamp: body.timestamp(),
             fragment,
             body: UploadBody::Proposal(body),
+            is_blob_paid: false,
         }
     }
 
@@ -134,6 +138,7 @@ impl Validator {
             timestamp,
             fragment,
             body: UploadBody::Intent(intent),
+            is_blob_paid: false,
         };
         let decision = self.start_upload(connection, account, upload)?;
         Ok((AnswerKind::Promise(timestamp), decision))
@@ -145,13 +150,15 @@ impl Validator {
         account: &Arc<AppAccount>,
         mut upload: Upload,
     ) -> Result<Decision, Refusal> {
-        let delay = self.charge_upload(account, &upload)?;
+        let (blob_id, window) = (upload.subject.stored_blob_id(), self.check_window(&upload));
+        let recent = self.store.get_recent_fragment(blob_id);
+        let usable = recent.filter(|stored| self.store.can_extend_promise(stored, window.promised));
+        let delay = self.charge_upload(account, &mut upload, usable)?;
         if delay.is_zero()
             && let Ok(_order) = account.order.try_lock()
         {
-            let (blob_id, window) = (upload.subject.stored_blob_id(), self.check_window(&upload));
             let is_small = |own: &mut Fragment| own.data.len() <= MAX_INLINE_FRAGMENT_BYTES;
-            if let Some(stored) = self.store.get_recent_fragment(blob_id) {
+            if let Some(stored) = recent {
                 if upload.fragment.is_none()
                     && !self.needs_fragment_check(&upload, &stored)
                     && let Some(promise) = self.extend_promise(blob_id, window.promised, stored)
@@ -200,20 +207,27 @@ impl Validator {
         let (blob_id, window) = (upload.subject.stored_blob_id(), self.check_window(&upload));
         let recent = self.store.get_recent_fragment(blob_id);
         let unchecked = recent.filter(|stored| self.needs_fragment_check(&upload, stored));
-        let is_attached = unchecked.is_some_and(|stored| upload.has_fragment_of(&stored));
+        let is_charged =
+            !upload.is_blob_paid && unchecked.is_some_and(|stored| upload.has_fragment_of(&stored));
         let fragment = upload.fragment.take();
         let fragment_bytes = fragment.as_ref().map_or(0, |own| own.data.len());
         let checked = self.check_upload(account, upload, window, fragment_bytes)?;
         if let Some(stored) = unchecked {
-            (self.verify_recent_fragment(account, blob_id, stored, is_attached)).await?;
+            (self.verify_recent_fragment(account, blob_id, stored, is_charged)).await?;
         }
         let promised = checked.window.promised;
         let promise = (self.create_unchecked_promise(&checked.subject, promised, fragment)).await?;
         self.decide_upload(account, checked, promise)
     }
 
-    /// Charges the app's quota, and returns how long the upload must wait for it.
-    fn charge_upload(&self, account: &AppAccount, upload: &Upload) -> Result<Duration, Refusal> {
+    /// Charges the app's quota, and returns how long the upload must wait for it. `stored` is a recent
+    /// fragment of its blob that needs no new copy.
+    fn charge_upload(
+        &self,
+        account: &AppAccount,
+        upload: &mut Upload,
+        stored: Option<FragmentInfo>,
+    ) -> Result<Duration, Refusal> {
         let fragment = upload.fragment.as_ref();
         let size = self.check_blob_size(fragment.map_or(0, |fragment| fragment.header.size))?;
         if let Some(Fragment { index, data, .. }) = fragment {
@@ -223,8 +237,20 @@ impl Validator {
                 cause: error.to_string(),
             })?;
         }
+        let paid =
+            stored.filter(|own| own.header.app_id == account.app_id && size <= own.header.size);
+        let follows_renewal = upload.kind == UploadKind::State
+            && fragment.is_none()
+            && account.take_renewed_blob(upload.subject.stored_blob_id());
+        let cost = match paid {
+            _ if follows_renewal => UploadCost::Free,
+            Some(stored) if self.needs_fragment_check(upload, &stored) => UploadCost::Repetition,
+            Some(_) if fragment.is_none() => UploadCost::Free,
+            _ => UploadCost::Blob(size),
+        };
+        upload.is_blob_paid = !matches!(cost, UploadCost::Blob(_));
         // A revocation's zero quota refuses the upload before it costs anything.
-        (account.reserve_upload(upload.kind, size)).or_else(|refusal| {
+        (account.reserve_upload(upload.kind, cost)).or_else(|refusal| {
             let state = self.log.lock_app(account.app_id);
             state.check_key(state.get_key_rank())?;
             Err(refusal)
@@ -268,6 +294,7 @@ impl Validator {
             kind: upload.kind,
             subject: upload.subject,
             timestamp: upload.timestamp,
+            is_blob_paid: upload.is_blob_paid,
             request,
             window,
         })
@@ -286,8 +313,14 @@ impl Validator {
         let app_check = promise.check_app(&upload.subject);
         if promise.is_renewal {
             self.charge_renewal(account, &promise, app_check.is_ok());
+        } else if upload.is_blob_paid && promise.get_stored_size() > 0 {
+            // The stored fragment has become unusable since the admission.
+            account.charge_bytes(promise.get_stored_size());
         }
         app_check?;
+        if upload.kind != UploadKind::State && (upload.is_blob_paid || promise.is_renewal) {
+            account.record_renewed_blob(upload.subject.stored_blob_id());
+        }
         self.check_blob_size(promise.header.size)?;
         let (parameters, timestamp) = (self.network.parameters(), upload.timestamp);
         let find_refusal = || {
@@ -313,14 +346,14 @@ impl Validator {
         account: &AppAccount,
         blob_id: BlobId,
         stored: FragmentInfo,
-        is_attached: bool,
+        is_charged: bool,
     ) -> Result<(), Refusal> {
         // Readers can occupy all threads of `JobClass::Read`. Each app has one such job at a time.
         let read = self.run_fragment_job(JobClass::Commit, blob_id, move |store| {
             Ok(store.read_fragment(blob_id)?.is_some())
         });
         match read.await {
-            Ok(true) if !is_attached => {
+            Ok(true) if !is_charged => {
                 let codec = self.network.codec();
                 account.charge_loaded_fragment(codec.compute_fragment_length(stored.header.size));
                 Ok(())

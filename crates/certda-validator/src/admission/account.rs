@@ -5,7 +5,7 @@ use super::budget::ByteBudget;
 use super::memory::APP_LARGE_FRAME_BYTES;
 use crate::app_keys::AppKeys;
 use certda_core::{
-    AppGrant, AppId, BatchItem, Certificate, Debt, LOCK_WINDOW, NetworkId, Quota, Refusal,
+    AppGrant, AppId, BatchItem, BlobId, Certificate, Debt, LOCK_WINDOW, NetworkId, Quota, Refusal,
     SignatureHint, Subject, Timestamp, VoteMessage, WriterRound, to_milliseconds,
 };
 use certda_net::RateLimiter;
@@ -59,6 +59,19 @@ pub(crate) enum UploadKind {
     Renewal,
 }
 
+/// The bytes that a request for a fragment's promise costs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum UploadCost {
+    /// It attaches a fragment of a blob of this size. With 0, it may need a copy of a stored one.
+    Blob(u64),
+    /// The app has paid for the stored blob. The validator reads or receives its fragment again, so
+    /// only the allowance for such work applies.
+    Repetition,
+    /// A state that follows the upload or the renewal of its blob. The debt for that must not delay it, since
+    /// no other block can take its sequence.
+    Free,
+}
+
 pub(crate) struct AppAccount {
     pub app_id: AppId,
     /// The first grant that the app presented.
@@ -82,6 +95,8 @@ struct AccountState {
     prepaid_state_count: u64,
     /// Those of them that no renewal has followed either.
     prepaid_renewal_count: u64,
+    /// The stored blobs that were promised again, and that no state proposal has followed yet.
+    renewed_blob_ids: VecDeque<BlobId>,
     total_bytes: Allowance,
     total_requests: Allowance,
     unused_bytes: Allowance,
@@ -159,6 +174,7 @@ impl AppAccount {
             proposals: RateLimiter::new_strict(0, REQUEST_BURST),
             prepaid_state_count: 0,
             prepaid_renewal_count: 0,
+            renewed_blob_ids: VecDeque::new(),
             total_bytes: create_allowance(),
             total_requests: create_allowance(),
             unused_bytes: Allowance::new(Duration::ZERO, UNUSED_QUOTA_PERIOD),
@@ -239,10 +255,15 @@ impl AppAccount {
         (state.certificates).set_rate(MIN_CERTIFICATE_RATE.max(2 * request_rate));
     }
 
-    /// Charges a request that uploads a blob of `size` bytes, and returns how long it must wait.
-    pub fn reserve_upload(&self, kind: UploadKind, size: u64) -> Result<Duration, Refusal> {
+    /// Charges a request, and returns how long it must wait.
+    pub fn reserve_upload(&self, kind: UploadKind, cost: UploadCost) -> Result<Duration, Refusal> {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        let delay = state.compute_debt(now);
+        let [byte_debt, request_debt] = state.compute_debts(now);
+        let (size, delay) = match cost {
+            UploadCost::Blob(size) => (size, request_debt.max(byte_debt)),
+            UploadCost::Repetition => (0, request_debt.max(state.total_bytes.get_delay(now))),
+            UploadCost::Free => (0, request_debt),
+        };
         check_delay(delay, MAX_QUOTA_DELAY)?;
         state.charge_bytes(size, now);
         match kind {
@@ -268,6 +289,22 @@ impl AppAccount {
             Some(count) => state.prepaid_renewal_count = count,
             None => state.charge_blob_request(Instant::now()),
         }
+    }
+
+    pub fn record_renewed_blob(&self, blob_id: BlobId) {
+        let blob_ids = &mut self.state.lock().renewed_blob_ids;
+        blob_ids.retain(|own| *own != blob_id);
+        if blob_ids.len() as u64 == LOCK_WINDOW {
+            blob_ids.pop_front();
+        }
+        blob_ids.push_back(blob_id);
+    }
+
+    /// True once after each [`Self::record_renewed_blob`].
+    pub fn take_renewed_blob(&self, blob_id: BlobId) -> bool {
+        let blob_ids = &mut self.state.lock().renewed_blob_ids;
+        let index = blob_ids.iter().position(|own| *own == blob_id);
+        index.and_then(|index| blob_ids.remove(index)).is_some()
     }
 
     pub fn reserve_certificate(&self) -> Result<(), Refusal> {
@@ -349,7 +386,7 @@ impl AppAccount {
         state.total_requests.charge_units(1, now);
     }
 
-    /// Charges the `byte_count` bytes of a stored fragment that a proposal made this validator load.
+    /// Charges the `byte_count` bytes of a stored fragment that a request made this validator load.
     pub fn charge_loaded_fragment(&self, byte_count: usize) {
         (self.state.lock().total_bytes).charge_units(byte_count as u64, Instant::now());
     }

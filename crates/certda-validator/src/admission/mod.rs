@@ -20,7 +20,7 @@ mod reads;
 mod scheduler;
 mod write_lag;
 
-pub(crate) use account::{AppAccount, UploadKind};
+pub(crate) use account::{AppAccount, UploadCost, UploadKind};
 pub(crate) use connection::ConnectionAccount;
 pub(crate) use frames::Reservation;
 pub(crate) use memory::SMALL_PROOF_BYTES;

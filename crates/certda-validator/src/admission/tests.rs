@@ -322,7 +322,11 @@ async fn a_full_bucket_is_not_spent_at_once() {
     );
     let account = create_admission().open_account(grant, quota, None);
     let delays: Vec<_> = (0..160)
-        .map(|_| account.reserve_upload(UploadKind::State, 0).unwrap())
+        .map(|_| {
+            account
+                .reserve_upload(UploadKind::State, UploadCost::Blob(0))
+                .unwrap()
+        })
         .collect();
     assert_eq!(delays[16], Duration::ZERO);
     assert_eq!(delays[159].as_millis(), 143);

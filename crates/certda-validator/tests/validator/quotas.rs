@@ -137,7 +137,10 @@ async fn a_new_copy_of_a_stored_fragment_pays_its_size() {
     };
     let (fixture, blob_id) = start_with_stored_blob(parameters).await;
     sleep(Duration::from_secs(30)).await;
-    assert_eq!(count_admitted_proposals(&fixture, 1, blob_id).await, 1);
+    let app = fixture.connect_app_with_quota(1, 0, QUOTA).await;
+    let response = propose_stored_blob(&fixture, &app, blob_id).await;
+    assert!(is_vote(&response.await.unwrap()));
+    assert!(is_over_quota(&post_blob(&fixture, &app, 10).await));
 }
 
 #[tokio::test(start_paused = true)]
@@ -253,18 +256,21 @@ async fn only_the_admin_can_lower_the_quota_of_a_connected_app() {
     let fixture = Fixture::start(Parameters::default()).await;
     let app = fixture.connect_app(1).await;
     let app_id = app.key.app_id();
-    for (key, expected) in [
+    for (key, expected, extra_bytes) in [
         (
             app.key.clone(),
             Response::Refused(Refusal::InvalidGrant { app_id }),
+            0,
         ),
-        (testing::create_admin_key(), Response::Done),
+        (testing::create_admin_key(), Response::Done, 1),
     ] {
         let grant = AppGrant::sign(&key, fixture.network.id(), app_id, String::new(), 1, QUOTA);
         let session = fixture.open_anonymous_session();
         assert_eq!(call(&session, Request::SubmitGrant(grant)).await, expected);
-        assert!(is_vote(&post_blob(&fixture, &app, BLOB_BYTES).await));
-        let response = post_blob(&fixture, &app, 10).await;
+        assert!(is_vote(
+            &post_blob(&fixture, &app, BLOB_BYTES + extra_bytes).await
+        ));
+        let response = post_blob(&fixture, &app, 10 + extra_bytes).await;
         assert_eq!(is_over_quota(&response), expected == Response::Done);
     }
 }
@@ -316,4 +322,70 @@ async fn a_smaller_attached_fragment_does_not_pay_for_the_read_of_a_recent_one()
         assert!(is_vote(&call(&app.session, request.clone()).await));
     }
     assert!(is_over_quota(&call(&app.session, request).await));
+}
+
+/// Returns a block whose upload has left its app 56 s in debt.
+async fn start_with_large_block() -> (Fixture, App, Block) {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let app = fixture.connect_app_with_quota(1, 0, QUOTA).await;
+    let blob = app.encode_blob(4 * BLOB_BYTES);
+    let header = StateHeader {
+        blob_id: blob.blob_id(),
+        ..app.create_first_header()
+    };
+    let block = Block { blob, header };
+    assert_eq!(prepare_block(&fixture, &app, &block).await, Response::Done);
+    (fixture, app, block)
+}
+
+async fn prepare_block(fixture: &Fixture, app: &App, block: &Block) -> Response {
+    let intent = app.sign_intent(1, block.header, create_prepared_kind(fixture.host.now(), 4));
+    call(
+        &app.session,
+        block.create_prepare_request(&intent, VALIDATOR),
+    )
+    .await
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_debt_for_a_block_delays_the_next_blob_and_not_its_own_state() {
+    let (fixture, app, block) = start_with_large_block().await;
+    for _ in 0..100 {
+        assert!(is_vote(&propose_state(&fixture, &app, &block).await));
+    }
+    assert!(is_over_quota(&post_blob(&fixture, &app, 10).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_renewal_admits_one_state_in_any_byte_debt() {
+    let (fixture, app, block) = start_with_large_block().await;
+    sleep(fixture.network.parameters().vote_window + Duration::from_secs(1)).await;
+    let renewal = app.create_store_request(&block, fixture.host.now(), None);
+    assert_eq!(call(&app.session, renewal.clone()).await, Response::Done);
+    while call(&app.session, renewal.clone()).await == Response::Done {}
+    assert!(is_vote(&propose_state(&fixture, &app, &block).await));
+    assert!(is_over_quota(&propose_state(&fixture, &app, &block).await));
+}
+
+async fn propose_state(fixture: &Fixture, app: &App, block: &Block) -> Response {
+    let (network_id, now) = (fixture.network.id(), fixture.host.now());
+    let signed = SignedHeader::sign(&app.key, network_id, block.header, now);
+    let request = Request::Propose(Proposal {
+        body: ProposalBody::State(signed.into()),
+        fragment: None,
+        hash_hint: None,
+    });
+    call(&app.session, request).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_upload_does_not_pay_for_its_blob_again_and_is_limited() {
+    let (fixture, app, block) = start_with_large_block().await;
+    // Twice the quota for 120 s, less the upload, is 5 fragments, and one more causes the debt.
+    for _ in 0..6 {
+        assert_eq!(prepare_block(&fixture, &app, &block).await, Response::Done);
+    }
+    assert!(is_over_quota(&prepare_block(&fixture, &app, &block).await));
+    sleep(Duration::from_secs(57)).await;
+    assert!(is_vote(&post_blob(&fixture, &app, 10).await));
 }
