@@ -198,7 +198,7 @@ fn known_issue_an_old_head_of_an_ended_key_is_confirmed() {
 
 /// A change of timing gives this seed other faults. `journal/simulation-release-0.3.md` has the scenario.
 #[test]
-#[should_panic(expected = "seed 1380056 failed healing_not_ready")]
-fn known_issue_an_expired_vote_after_a_longer_retention_does_not_delay_ready() {
-    assert_seeds_pass([1_380_056].into_iter());
+#[should_panic(expected = "seed 1380022 failed healing_not_ready")]
+fn known_issue_long_outages_beside_changes_of_the_retention_do_not_delay_ready() {
+    assert_seeds_pass([1_380_022].into_iter());
 }
