@@ -4,7 +4,7 @@
 //! verify themselves: a faulty validator can delay a fetch, and cannot change its result.
 
 use crate::{Client, NetworkCache};
-use certda_core::{Epoch, Network, Refusal, Request, ValidatorIndex};
+use certda_core::{Epoch, Network, Refusal, Request, Response, ValidatorIndex};
 use certda_net::{CallError, JobClass, OrderedWatch, fetch_amendments};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +21,9 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const UNREACHABLE_PERIOD: Duration = Duration::from_secs(20);
 /// A slow disk delays the writes that wait for the new epoch by at most this.
 const STORE_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long [`Client::call_in_latest_epoch`] repeats a call. A liar can name another epoch for ever.
+const EPOCH_CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
+const EPOCH_CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// How long a finished operation waits for the fetches that its errors have started.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -139,6 +142,30 @@ impl Client {
                     return output;
                 }
             }
+        }
+    }
+
+    /// [`Self::call`], repeated for up to a second while `validator` and this client are in different
+    /// epochs. Each refusal makes the one that lags receive the amendment.
+    pub async fn call_in_latest_epoch(
+        &self,
+        validator: ValidatorIndex,
+        request: &Request,
+    ) -> Result<Response, CallError> {
+        let mut deadline = None;
+        loop {
+            let epoch = self.network.epoch();
+            let result = self.call(validator, request).await;
+            let is_epoch_change = match &result {
+                Ok(_) => false,
+                Err(CallError::Refused(Refusal::WrongEpoch { .. })) => true,
+                Err(_) => self.network.epoch() != epoch,
+            };
+            let now = Instant::now();
+            if !is_epoch_change || now >= *deadline.get_or_insert(now + EPOCH_CHANGE_TIMEOUT) {
+                return result;
+            }
+            sleep(EPOCH_CHANGE_POLL_INTERVAL).await;
         }
     }
 

@@ -312,7 +312,7 @@ struct CounterSample {
 impl ValidatorMonitor {
     async fn query_status(self, client: Client) -> ValidatorEntry {
         let start = Instant::now();
-        let call = client.call(self.index, &Request::GetStatus);
+        let call = client.call_in_latest_epoch(self.index, &Request::GetStatus);
         let mut entry = ValidatorEntry {
             index: self.index.0,
             address: (client.network.get_latest().validators()[self.index.to_usize()].address)

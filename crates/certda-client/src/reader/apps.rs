@@ -44,7 +44,7 @@ impl Reader {
         &self,
         validator: ValidatorIndex,
     ) -> Result<ValidatorStatus, String> {
-        let response = self.client.call(validator, &Request::GetStatus);
+        let response = (self.client).call_in_latest_epoch(validator, &Request::GetStatus);
         match timeout(self.client.timeout, response).await {
             Ok(Ok(Response::Status(status))) => Ok(*status),
             Ok(Ok(_)) => Err("the response to GetStatus is not Status".to_owned()),

@@ -123,6 +123,22 @@ async fn gateways_and_commands_follow_amendments_from_the_first_network_file() {
     assert_eq!(workspace.read_file("net/network.toml"), first_file);
 }
 
+#[tokio::test]
+async fn the_status_of_an_idle_gateway_reports_no_halt_at_an_amendment() {
+    let network = TestNetwork::start();
+    // Neither has asked for a status, so neither has a snapshot.
+    let first_gateway = network.start_gateway("--state-dir first").await;
+    let second_gateway = network.start_gateway("--state-dir second").await;
+    for (gateway, epoch) in [(first_gateway, 1), (second_gateway, 2)] {
+        amend_network(&network, 4).await;
+        let status = expect_json(gateway.get("/v1/status")).await;
+        assert_eq!(status["epoch"], epoch);
+        for validator in status["validators"].as_array().unwrap() {
+            assert_eq!(validator["accepts_writes"], true, "{validator}");
+        }
+    }
+}
+
 /// A faulty validator can reveal a certified amendment to one client alone.
 #[tokio::test]
 async fn a_client_that_is_ahead_gives_the_validators_its_amendments() {
