@@ -1,5 +1,6 @@
 //! The network file, secret key files and app directories.
 
+use crate::access_rights::copy_access_rights;
 use certda_core::{AppGrant, MAX_NETWORK_FILE_BYTES, Network, parse_hex_array, parse_toml};
 use certda_net::get_system_environment;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -157,15 +158,21 @@ pub fn read_grant_file(path: &Path) -> Result<AppGrant, FileError> {
     read_versioned_file(path, "grant")
 }
 
-/// Replaces `path` durably, so that a failure leaves the old file or none. A device or a pipe,
-/// such as `/dev/null`, is written to and not replaced.
+/// Replaces `path` durably, so that a failure leaves the old file or none. The new file gets the old
+/// one's owner, group, mode and ACL. A device or a pipe, such as `/dev/null`, is written to and not replaced.
 pub fn write_file_atomically(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
-    let result = if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
-        std::fs::write(path, bytes)
-    } else {
-        write_temporary_file(path, bytes, PUBLIC_FILE_MODE)
-            .and_then(|file| Ok(file.persist(path)?))
-            .and_then(|_| sync_parent_directory(path))
+    let replace_file = |file: NamedTempFile| {
+        file.persist(path)?;
+        sync_parent_directory(path)
+    };
+    let result = match path.metadata() {
+        Ok(metadata) if !metadata.is_file() => std::fs::write(path, bytes),
+        Ok(metadata) => write_temporary_file(path, bytes, SECRET_FILE_MODE).and_then(|file| {
+            copy_access_rights(path, &metadata, file.as_file())?;
+            file.as_file().sync_all()?;
+            replace_file(file)
+        }),
+        Err(_) => write_temporary_file(path, bytes, PUBLIC_FILE_MODE).and_then(replace_file),
     };
     result.map_err(|error| FileError::new(path, error))
 }

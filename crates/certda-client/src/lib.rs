@@ -2,6 +2,7 @@
 
 #![warn(missing_docs)]
 
+mod access_rights;
 mod audit;
 mod client;
 mod epoch_follower;
