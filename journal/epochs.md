@@ -29,13 +29,14 @@ Each validator keeps two values for the next amendment: `current_attempt`, which
 | | Rule |
 |---|---|
 | **A1** | A *draft* is an amendment and an *attempt*, which is the time at which the draft was made. Anyone can make one. A retry is the same amendment with a later attempt. |
-| **A2** | On its operator's command, a validator *approves* a draft if the attempt is above `current_attempt` and at most `clock_allowance` ahead of its clock, if `lock` is none or for the same amendment, and if H7 allows it. It sets `current_attempt` to the attempt. q approvals of one draft are a *prepare certificate*. Repeating the command returns the stored approval. |
+| **A2** | On its operator's command, a validator *approves* a draft if the attempt is above `current_attempt` and at most `clock_allowance` ahead of its clock, if `lock` is none or for the same amendment, and if H7 allows it. It sets `current_attempt` to the attempt. q approvals of one draft are a *prepare certificate*. Repeating the command returns the stored approval, unless its attempt has been closed since. |
 | **A3** | Given a prepare certificate whose attempt is at least `current_attempt`, a validator makes it its `lock`, sets `current_attempt` to its attempt, and signs a *commit*. This needs no operator. A commit is a vote under S4: it has a timestamp in the vote window, and q commits with one attempt and one timestamp certify the amendment. |
 | **A4** | Given a prepare certificate whose attempt is below `current_attempt`, a validator signs nothing. If the certificate is for another amendment than `lock`, and of a higher attempt, it clears `lock`. Otherwise it ignores it. |
 | **A5** | On its operator's command, a validator *withdraws*: it raises `current_attempt` to its clock plus twice `clock_allowance` and 1 ms, which is above every attempt approved so far. If a change is stuck, all operators withdraw, wait three times `clock_allowance`, and then approve a new draft of the highest lock's amendment, or of any amendment if there is no lock. No liar can make that attempt fail. |
 | **A6** | After a loss, a validator approves and commits nothing until its full pass (S10) ends. It then withdraws, and takes the highest lock in the answers as its own. |
 
-`current_attempt` never falls, so a validator approves and withdraws (A6 too) only while its clock is within `clock_allowance` of those of q - 1 peers.
+`current_attempt` never falls within an epoch, so a validator approves and withdraws (A6 too) only while its clock is within `clock_allowance` of those of q - 1 peers.
+A later epoch [discards a value that only wrong clocks can have produced](bugs/clock-error-blocks-later-amendments.md).
 
 A validator with an open approval polls the others for theirs, so whoever sees q approvals forms the prepare certificate. `Commit` carries every lock to everyone.
 Holders of a lock collect the commits in turn, as in a completion (S15). So the ordinary change takes each operator one command, and so does a retry with a rival draft.
@@ -64,7 +65,7 @@ An amendment's identity is its hash, whatever the attempt and the signers of its
 | **H4** | A reader counts q answers of one epoch, each from that epoch's identity key. If any answer proves a later epoch, it moves there and starts again. Clients store their epoch, and never go back. |
 | **H5** | A state certificate of the current or the previous epoch is accepted as a head, as today. An older one is accepted only if f + 1 validators of the current epoch report that header **as their head**. A lock is no confirmation. This applies to validators, readers and writers, and to every path that can move a head: submission, catch-up, repair, completion, a mark, and a proposal's predecessor. |
 | **H6** | An answer whose head for an app is not accepted, and is above the highest accepted one, does not count for that app: not in a full pass, a takeover, a read, or the omission of an intent or a lock. A recovering validator that therefore has fewer than 2f + 1 answers for an app is *suspended* for it: it casts no vote and gives no counted answer there, and keeps asking. Other apps are unaffected. A suspension delays `ready` by at most 60 s, like an undecided blob, and then shows in the status and in `network approve`. |
-| **H7** | A validator approves an amendment only if the seats whose keys it changes, and the seats that have not just reported `ready` in the current epoch, are together at most f. The check is skipped for an amendment that changes no seat's keys or address, and for that of its `lock`, since A2 leaves it no other. The default is one seat for each amendment. |
+| **H7** | A validator approves an amendment only if the seats whose keys it changes or whose address it names, and the seats that have not just reported `ready` and healthy in the current epoch, are together at most f. The check is skipped for an amendment that changes no seat's keys or address, and for that of its `lock`, since A2 leaves it no other. The default is one seat for each amendment. |
 | **H8** | Any other old certificate from a validator is stored, or reported by a reader, only if f + 1 validators of the current epoch store one **with that subject and timestamp**. Equal bucket summaries confirm a whole bucket. A state is also confirmed by the hashes from an accepted head, an invalid encoding by its proof, and `last_expired` by f + 1 answers that reach its sequence. A peer that lists an unconfirmed certificate does not count in a full comparison, unless that has expired, is above the accepted head (H6), or a later one for its subject is stored. No old certificate is taken from an app. *Not modelled, and since [made stricter](old-certificate-times.md)* |
 | **H9** | A writer keeps its round, its headers and every **completed** quorum across an epoch change. It discards all partial counts, and repeats the current step. `fast_quorum` answers, and q confirmations, are of one epoch. So are all the inputs of one decision of a takeover: the q promises, those of them that reach the drop threshold, the holders of a lock, and the validators without a fragment (S16). The omission of an intent counts peers in the validator's own epoch. |
 
@@ -84,7 +85,7 @@ Consequences:
   A directory whose validator has ever lost its seat counts as a loss. After a compromise, use a new directory.
 - **Own votes.** S10's "certificate with a vote of its own" applies only to the current and the previous epoch, and only if this directory had the seat in it. Attestations name their epoch, and are signed again after a rotation.
 - **Amendments verify themselves,** so a client fetches them from any validator without checking its identity key, which may have changed. It needs one address that still works, or a newer network file.
-  An address in the local network file overrides those of the amendments that the file contains, as a move does today.
+  An address in the local network file overrides those of the amendments that the file contains, as a move does today. An amendment [names only the addresses that it changes](bugs/amendment-replaces-every-address.md).
 - **A forced recovery** may have fewer than f + 1 survivors, so it takes their old certificates without H5 and H8. It needs assumption 1 for all epochs.
 - **Offline verifiers** report a certificate's epoch, and know only the amendments that they were given. A contract accepts an earlier epoch for a period on its own clock, since old keys can sign any timestamp.
 

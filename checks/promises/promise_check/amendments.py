@@ -83,10 +83,11 @@ def apply_amendment(previous: Committee, network_id: bytes, certified: bytes) ->
 
 def check_addresses(decoder: Decoder, validator_count: int) -> None:
     count = decoder.read_integer(4)
-    addresses = {decoder.read_bytes(decoder.read_integer(4)) for _ in range(count)}
+    entries = [decoder.read_bytes(decoder.read_integer(4)) for _ in range(count)]
+    addresses = [entry for entry in entries if entry]
     is_valid = all(re.fullmatch(rb".+:\d+", address) for address in addresses)
-    if not (is_valid and count == len(addresses) == validator_count):
-        raise ValueError(f"expected {validator_count} different addresses of the form host:port")
+    if not (is_valid and count == validator_count and len(set(addresses)) == len(addresses)):
+        raise ValueError(f"expected {validator_count} entries, each empty or a distinct host:port")
 
 
 def read_seat_change(decoder: Decoder, network_id: bytes) -> tuple[int, bytes, bytes]:

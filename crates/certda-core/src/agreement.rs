@@ -9,12 +9,13 @@ use crate::{
     VoteMessage, check_vote_window,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// What a seat has just answered. The deciding validator adds its own, without a clock difference.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SeatReport {
-    /// Whether it is `ready`, which it may be with suspended apps (H6).
+    /// Whether it is `ready` and healthy, which it may be with suspended apps (H6).
     pub is_ready: bool,
     /// The difference between its clock and the deciding validator's.
     pub clock_difference: Duration,
@@ -85,8 +86,8 @@ impl From<AgreementError> for Refusal {
 pub struct AgreementState {
     /// The epoch of `lock` and `approval`.
     pub epoch: Epoch,
-    /// Never falls, not even in a new epoch: a recovery must also close the attempts of an epoch that
-    /// the validator had entered and has forgotten.
+    /// Never falls while the clocks are correct, not even in a new epoch: a recovery must also close
+    /// the attempts of an epoch that the validator had entered and has forgotten.
     pub current_attempt: Timestamp,
     pub lock: Option<PreparedAmendment>,
     /// The latest one.
@@ -107,7 +108,8 @@ impl AgreementState {
         let network = reports.network();
         let mut next = self.enter_epoch(network)?;
         next.check_recovered()?;
-        if (next.approval.as_ref()).is_some_and(|approval| approval.draft == draft) {
+        let is_stored = (next.approval.as_ref()).is_some_and(|approval| approval.draft == draft);
+        if is_stored && draft.attempt == next.current_attempt {
             return Ok(next);
         }
         network.check_amendment(&draft.amendment)?;
@@ -204,9 +206,26 @@ impl AgreementState {
     ) -> Result<Self, AgreementError> {
         let mut next = self.enter_epoch(reports.network())?;
         check_clock(reports)?;
-        // The current attempt can still be committed, so it must be strictly above those.
-        let margin = 2 * reports.network().parameters().clock_allowance + Duration::from_millis(1);
-        next.current_attempt = next.current_attempt.max(now + margin);
+        let closing_attempt = compute_closing_attempt(reports.network(), now);
+        next.current_attempt = next.current_attempt.max(closing_attempt);
+        Ok(next)
+    }
+
+    /// Precedes A2, A5 and A6. Lowers a `current_attempt` of an earlier epoch that no correct clocks
+    /// can have produced. The validator has signed in the latest epoch only what it has forgotten, and
+    /// so only before its process started, `uptime` ago. Those attempts stay closed.
+    pub fn discard_clock_error(
+        &self,
+        reports: &EpochAnswers<SeatReport>,
+        now: Timestamp,
+        uptime: Duration,
+    ) -> Result<Self, AgreementError> {
+        let network = reports.network();
+        let mut next = self.enter_epoch(network)?;
+        if self.epoch < next.epoch && self.current_attempt > compute_closing_attempt(network, now) {
+            check_clock(reports)?;
+            next.current_attempt = compute_closing_attempt(network, now - uptime);
+        }
         Ok(next)
     }
 
@@ -297,7 +316,13 @@ impl AgreementStatus {
     }
 }
 
-/// `current_attempt` never falls, so a clock that is far ahead would exclude the validator.
+/// Strictly above every attempt that a correct validator has approved until `time`, since the current
+/// attempt can still be committed.
+fn compute_closing_attempt(network: &Network, time: Timestamp) -> Timestamp {
+    time + 2 * network.parameters().clock_allowance + Duration::from_millis(1)
+}
+
+/// `current_attempt` never falls within an epoch, so a clock that is far ahead would exclude the validator.
 fn check_clock(reports: &EpochAnswers<SeatReport>) -> Result<(), AgreementError> {
     let network = reports.network();
     let allowance = network.parameters().clock_allowance;
@@ -312,19 +337,21 @@ fn check_clock(reports: &EpochAnswers<SeatReport>) -> Result<(), AgreementError>
     }
 }
 
-/// H7.
+/// H7. Nobody has reached a moved seat at its new address, so it counts like one with new keys.
 fn check_available_seats(
     amendment: &Amendment,
     reports: &EpochAnswers<SeatReport>,
 ) -> Result<(), AgreementError> {
     let network = reports.network();
-    let addresses = network.validators().iter().map(|info| &info.address);
-    if amendment.seat_changes.is_empty() && addresses.eq(&amendment.addresses) {
+    let changed_seats: BTreeSet<_> = (amendment.seat_changes.iter().map(|change| change.seat))
+        .chain(amendment.list_moves().map(|(seat, _)| seat))
+        .collect();
+    if changed_seats.is_empty() {
         return Ok(());
     }
     let seats: Vec<_> = (network.thresholds().validator_indexes())
         .filter(|seat| {
-            (amendment.seat_changes.iter()).any(|change| change.seat == *seat)
+            changed_seats.contains(seat)
                 || !(reports.answers().get(seat)).is_some_and(|report| report.is_ready)
         })
         .collect();

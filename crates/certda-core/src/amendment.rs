@@ -23,7 +23,7 @@ pub struct Amendment {
     pub epoch: Epoch,
     /// The hash of the previous amendment, or the network id.
     pub previous_hash: AmendmentHash,
-    /// The `host:port` of every seat.
+    /// By seat: a new `host:port`, or an empty string if the seat keeps its address.
     #[borsh(deserialize_with = "deserialize_list::<MAX_VALIDATOR_COUNT, _, _>")]
     pub addresses: Vec<String>,
     /// Ascending by seat. The other seats keep their keys.

@@ -1,10 +1,10 @@
 //! Which amendment may follow a network's latest epoch, and the network that results.
 
-use crate::network::check_validators;
+use crate::network::{check_addresses, check_keys};
 use crate::{
     Amendment, AmendmentError, AmendmentHash, Certificate, CertifiedAmendment, Committee, Epoch,
     MAX_AMENDMENT_BYTES, MAX_KEPT_GRANT_COUNT, MAX_LIST_LENGTH, Network, Parameters, Statement,
-    encode, to_milliseconds,
+    ValidatorIndex, encode, to_milliseconds,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,15 +12,22 @@ use std::time::Duration;
 /// A page of amendments ends with the one that takes it past this size.
 const AMENDMENT_PAGE_BYTES: usize = 256 << 10;
 
+impl Amendment {
+    /// The seats that get a new address. Every other seat keeps the address in each party's own file.
+    pub fn list_moves(&self) -> impl Iterator<Item = (ValidatorIndex, &str)> + Clone {
+        let addresses = self.addresses.iter().map(String::as_str);
+        ((0..=u16::MAX).map(ValidatorIndex).zip(addresses))
+            .filter(|(_, address)| !address.is_empty())
+    }
+}
+
 impl Network {
     /// The next amendment that changes nothing, for a caller to edit. `None` in the last epoch.
     pub fn create_amendment(&self) -> Option<Amendment> {
         Some(Amendment {
             epoch: self.epoch().get_next()?,
             previous_hash: self.committee().hash(),
-            addresses: (self.validators().iter())
-                .map(|info| info.address.clone())
-                .collect(),
+            addresses: vec![String::new(); self.validators().len()],
             seat_changes: Vec::new(),
             admin_change: None,
             retention_ms: self.parameters().retention.map(to_milliseconds),
@@ -154,8 +161,13 @@ impl Network {
         }
         parameters.validate()?;
         let mut validators = previous.validators.clone();
-        for (info, address) in validators.iter_mut().zip(&amendment.addresses) {
-            info.address.clone_from(address);
+        check_addresses(
+            amendment
+                .list_moves()
+                .map(|(seat, address)| (seat.to_usize(), address)),
+        )?;
+        for (seat, address) in amendment.list_moves() {
+            address.clone_into(&mut validators[seat.to_usize()].address);
         }
         for change in &amendment.seat_changes {
             let info = &mut validators[change.seat.to_usize()];
@@ -163,7 +175,7 @@ impl Network {
             info.vote_key = change.vote_key;
             info.proof_of_possession = change.proof_of_possession;
         }
-        check_validators(&validators)?;
+        check_keys(&validators)?;
         let admin_change = amendment.admin_change.as_ref();
         let admin_key = admin_change.map_or(previous.admin_key, |change| change.admin_key);
         for key in (validators.iter().map(|info| info.identity_key)).chain([admin_key]) {

@@ -189,9 +189,25 @@ impl Network {
         parameters: Parameters,
         validators: Vec<ValidatorInfo>,
     ) -> Result<Self, NetworkError> {
+        let network = Self::new_with_shared_addresses(admin_key, parameters, validators)?;
+        let addresses = network.validators().iter().map(|info| &*info.address);
+        check_addresses(addresses.enumerate())?;
+        Ok(network)
+    }
+
+    /// [`Self::new`] for a file with amendments, which can move a seat to an address that this file
+    /// has for another seat. The identity keys tell the two apart.
+    pub(crate) fn new_with_shared_addresses(
+        admin_key: Ed25519PublicKey,
+        parameters: Parameters,
+        validators: Vec<ValidatorInfo>,
+    ) -> Result<Self, NetworkError> {
         let thresholds = Thresholds::new(validators.len())?;
         parameters.validate()?;
-        check_validators(&validators)?;
+        for (index, info) in validators.iter().enumerate() {
+            check_address(index, &info.address)?;
+        }
+        check_keys(&validators)?;
         let id = compute_network_id(admin_key, &parameters, &validators);
         let committee = Committee {
             epoch: Epoch::FIRST,
@@ -271,21 +287,31 @@ impl Network {
     }
 }
 
-/// Checks the addresses, and that no address or key occurs twice.
-pub(crate) fn check_validators(validators: &[ValidatorInfo]) -> Result<(), NetworkError> {
-    if let Some(index) = (validators.iter()).position(|info| !is_valid_address(&info.address)) {
-        let address = validators[index].address.clone();
-        return Err(NetworkError::InvalidAddress { index, address });
+fn check_address(index: usize, address: &str) -> Result<(), NetworkError> {
+    match is_valid_address(address) {
+        true => Ok(()),
+        false => Err(NetworkError::InvalidAddress {
+            index,
+            address: address.to_owned(),
+        }),
     }
-    check_distinct(
-        "address",
-        (validators.iter()).map(|info| info.address.to_ascii_lowercase()),
-    )?;
-    check_distinct(
-        "identity_key",
-        validators.iter().map(|info| info.identity_key),
-    )?;
-    check_distinct("vote_key", validators.iter().map(|info| info.vote_key))
+}
+
+/// Checks that `addresses`, each with its validator index, are valid and distinct.
+pub(crate) fn check_addresses<'a>(
+    addresses: impl Iterator<Item = (usize, &'a str)> + Clone,
+) -> Result<(), NetworkError> {
+    (addresses.clone()).try_for_each(|(index, address)| check_address(index, address))?;
+    let lowercase = addresses.map(|(index, address)| (index, address.to_ascii_lowercase()));
+    check_distinct("address", lowercase)
+}
+
+/// Checks that no key occurs twice.
+pub(crate) fn check_keys(validators: &[ValidatorInfo]) -> Result<(), NetworkError> {
+    let identity_keys = validators.iter().map(|info| info.identity_key);
+    check_distinct("identity_key", identity_keys.enumerate())?;
+    let vote_keys = validators.iter().map(|info| info.vote_key);
+    check_distinct("vote_key", vote_keys.enumerate())
 }
 
 fn compute_network_id(
@@ -327,10 +353,10 @@ pub fn is_valid_address(address: &str) -> bool {
 
 fn check_distinct<T: Ord>(
     field: &'static str,
-    values: impl Iterator<Item = T>,
+    values: impl Iterator<Item = (usize, T)>,
 ) -> Result<(), NetworkError> {
     let mut indexes = BTreeMap::new();
-    for (second_index, value) in values.enumerate() {
+    for (second_index, value) in values {
         if let Some(first_index) = indexes.insert(value, second_index) {
             return Err(NetworkError::Duplicate {
                 field,

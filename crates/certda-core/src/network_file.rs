@@ -96,7 +96,11 @@ impl Network {
             clock_allowance: file.parameters.clock_allowance,
             retention: file.parameters.retention,
         };
-        let mut network = Self::new(file.admin_key, parameters, file.validators)?;
+        let create_network = match file.amendments.is_empty() {
+            true => Self::new,
+            false => Self::new_with_shared_addresses,
+        };
+        let mut network = create_network(file.admin_key, parameters, file.validators)?;
         for (text, number) in file.amendments.iter().zip(1..) {
             let certified = (parse_hex(text).map_err(|error| error.to_string()))
                 .and_then(|bytes| decode(&bytes).map_err(|error| error.to_string()))

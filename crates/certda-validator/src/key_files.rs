@@ -36,6 +36,15 @@ impl KeyFiles {
         FileError::new(&self.path, cause)
     }
 
+    /// For a key that has never had a seat, beside a data directory that a validator has used.
+    pub fn create_unknown_key_error(&self, data_directory: &Path) -> FileError {
+        let cause = format!(
+            "this key belongs to no validator of the network, and {} holds a validator's data; restore that validator's key, or use a new data_directory to wait for a seat",
+            data_directory.display()
+        );
+        FileError::new(&self.path, cause)
+    }
+
     /// The file that holds the previous key. A rename onto a symbolic link would leave that key at its target.
     fn resolve_key_path(&self) -> PathBuf {
         (self.path.canonicalize()).unwrap_or_else(|_| self.path.clone())
@@ -58,9 +67,12 @@ impl KeyFiles {
 }
 
 impl NextKeySource for KeyFiles {
-    fn read_next_keys(&self) -> Option<ValidatorKeys> {
-        let result = self.next_path.exists().then(|| read_keys(&self.next_path));
-        (result?.inspect_err(|error| tracing::error!(%error, "cannot read the next key"))).ok()
+    fn read_next_keys(&self) -> Result<Option<ValidatorKeys>, FileError> {
+        // The target of a link may be on a volume that is not mounted yet.
+        match self.next_path.symlink_metadata() {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+            _ => read_keys(&self.next_path).map(Some),
+        }
     }
 
     fn erase_previous_keys(&self) {

@@ -1,7 +1,9 @@
 //! A validator as an operating-system process: files, sockets, threads and signals.
 
 use crate::config::ValidatorConfig;
-use crate::epochs::{NextKeySource, Seat, find_seat, load_stored_amendments, wait_for_seat};
+use crate::epochs::{
+    NextKeySource, Seat, find_seat, list_held_keys, load_stored_amendments, wait_for_seat,
+};
 use crate::key_files::KeyFiles;
 use crate::listener::{bind_server, get_listen_address, serve_own_address};
 use crate::monitoring::{serve_monitoring, serve_waiting_status};
@@ -23,7 +25,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::timeout;
 
-/// How long a key without a seat is looked up in the peers' amendments, if the directory is not empty.
+/// How long a key without a seat is looked up in the peers' amendments, if a validator has used the directory.
 const SEAT_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// Above what nominal load needs, because a release costs page faults afterwards.
@@ -216,7 +218,7 @@ fn read_identity(
     Ok((network, seat.keys, seat.index))
 }
 
-/// With an empty `disk`, waits for the amendment that gives the key a seat.
+/// If no validator has used `disk`, waits for the amendment that gives the key a seat.
 async fn resolve_seat(
     config: &ValidatorConfig,
     network: &SharedNetwork,
@@ -225,15 +227,13 @@ async fn resolve_seat(
 ) -> Result<Seat, StartError> {
     let stored = load_stored_amendments(disk, network)?;
     let keys = key_files.read_current_keys()?;
-    let held_keys = Vec::from_iter([keys.clone()].into_iter().chain(key_files.read_next_keys()));
+    let held_keys = list_held_keys(network, keys.clone(), key_files.read_next_keys())?;
     if find_seat(network, &held_keys).is_none() {
         let (identity_key, epoch) = (keys.identity_key.public_key(), network.epoch());
         tracing::warn!(%identity_key, %epoch, "the key has no seat; waiting for an amendment that gives it one");
-        let is_empty = disk.list_files().is_ok_and(|names| names.is_empty());
-        let limit = if is_empty {
-            Duration::MAX
-        } else {
-            SEAT_LOOKUP_TIMEOUT
+        let limit = match Store::has_format_mark(disk)? {
+            true => SEAT_LOOKUP_TIMEOUT,
+            false => Duration::MAX,
         };
         let transport = create_following_pool(network.clone(), None);
         tokio::select! {
@@ -241,7 +241,8 @@ async fn resolve_seat(
             () = serve_waiting_status(config.metrics_listen) => {}
         }
     }
-    let seat = find_seat(network, &held_keys).ok_or(StartError::UnknownKey)?;
+    let seat = find_seat(network, &held_keys)
+        .ok_or_else(|| key_files.create_unknown_key_error(&config.data_directory))?;
     let is_outdated = |committee: &Committee| {
         let identity_key = committee.validators()[seat.index.to_usize()].identity_key;
         (held_keys.iter()).all(|keys| keys.identity_key.public_key() != identity_key)

@@ -127,10 +127,8 @@ impl Validator {
             recover,
         } = setup;
         let stored_epochs = load_stored_amendments(&*disk, &network)?;
-        let second_keys = next_keys
-            .as_ref()
-            .and_then(|source| source.read_next_keys());
-        let held_keys = Vec::from_iter([keys].into_iter().chain(second_keys));
+        let second_keys = (next_keys.as_ref()).map_or(Ok(None), |source| source.read_next_keys());
+        let held_keys = crate::epochs::list_held_keys(&network, keys, second_keys)?;
         let seat = find_seat(&network, &held_keys).ok_or(StartError::UnknownKey)?;
         let index = seat.index;
         if get_fallback_reason() == Some(FallbackReason::SelfTestFailed) {

@@ -190,6 +190,72 @@ fn changed_seats_and_seats_that_are_not_ready_are_together_at_most_f() {
 }
 
 #[test]
+fn a_moved_seat_counts_as_unavailable() {
+    let network = create_first_network();
+    let approve_moves = |seats: &[usize], reports: &[_]| {
+        let mut draft = create_draft(&network, &[(0, 10)], NOW);
+        for seat in seats {
+            draft.amendment.addresses[*seat] = format!("moved:{seat}");
+        }
+        approve_with_reports(&AgreementState::default(), &network, &draft, reports)
+    };
+    approve_moves(&[0, 1], &[READY; 7]).unwrap();
+    approve_moves(&[6], &[READY; 6]).unwrap();
+    assert_refused!(
+        approve_moves(&[1, 2], &[READY; 7]),
+        AgreementError::TooManyUnavailableSeats { seats, .. } if *seats == [0, 1, 2].map(ValidatorIndex)
+    );
+    assert_refused!(
+        approve_moves(&[1], &[READY; 6]),
+        AgreementError::TooManyUnavailableSeats { .. }
+    );
+}
+
+#[test]
+fn a_repeated_approval_is_refused_once_its_attempt_is_closed() {
+    let network = create_first_network();
+    let draft = create_draft(&network, &[], NOW);
+    let state = (approve_draft(&AgreementState::default(), &network, &draft).unwrap())
+        .finish_recovery([], &collect_answers(&network, [READY; 7]), NOW)
+        .unwrap();
+    assert_refused!(
+        approve_draft(&state, &network, &draft),
+        AgreementError::ClosedAttempt { .. }
+    );
+}
+
+#[test]
+fn only_a_later_epoch_discards_the_attempt_of_a_clock_error() {
+    let [first, second, ..] = create_networks();
+    let [first_reports, second_reports] =
+        [&first, &second].map(|network| collect_answers(network, [READY; 7]));
+    let withdraw = |time| AgreementState::default().withdraw_attempts(&first_reports, time);
+    let (correct, ahead) = (withdraw(NOW).unwrap(), withdraw(NOW + DAY).unwrap());
+    let discard = |state: &AgreementState, reports| {
+        let result = state.discard_clock_error(reports, NOW, DAY);
+        result.map(|state| state.current_attempt)
+    };
+    assert_eq!(
+        discard(&correct, &second_reports).unwrap(),
+        correct.current_attempt
+    );
+    assert_eq!(
+        discard(&ahead, &first_reports).unwrap(),
+        ahead.current_attempt
+    );
+    // What it may have signed before its start stays closed.
+    let at_start = withdraw(NOW - DAY).unwrap();
+    assert_eq!(
+        discard(&ahead, &second_reports).unwrap(),
+        at_start.current_attempt
+    );
+    assert_refused!(
+        discard(&ahead, &collect_answers(&second, [READY; 4])),
+        AgreementError::UnconfirmedClock { .. }
+    );
+}
+
+#[test]
 fn the_own_clock_raises_current_attempt_only_if_a_quorum_agrees_with_it() {
     let (network, state) = (create_first_network(), AgreementState::default());
     let skewed = SeatReport {

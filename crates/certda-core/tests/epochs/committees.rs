@@ -129,11 +129,34 @@ fn a_network_file_keeps_the_id_every_committee_and_the_local_addresses() {
     let moved = Arc::new(Network::from_toml(&text.replace("amended:1", "moved:1")).unwrap());
     assert_eq!(moved.validators()[4].address, "moved:1");
     assert_eq!(moved.committee().hash(), network.committee().hash());
-    let next = certify_amendment(&moved, network.create_amendment().unwrap());
-    assert_eq!(
-        moved.apply_amendments([next]).unwrap().validators()[4].address,
-        "amended:1"
-    );
+}
+
+#[test]
+fn an_amendment_changes_only_the_addresses_that_it_names() {
+    let list_addresses = |network: &Network| {
+        Vec::from_iter(network.validators().iter().map(|info| info.address.clone()))
+    };
+    let [first, .., fourth] = create_networks();
+    for network in [first, fourth] {
+        let text = network.to_toml();
+        let [drafter, client] = ["drafter", "client"].map(|host| {
+            let (head, seats) = text.split_once("[[validators]]").unwrap();
+            let text = format!("{head}[[validators]]{}", seats.replace("127.0.0.1", host));
+            Network::from_toml(&text).unwrap()
+        });
+        let mut amendment = drafter.create_amendment().unwrap();
+        // The client's file has this address for seat 0.
+        amendment.addresses[4] = "client:1000".into();
+        let certified = certify_amendment(&network, amendment);
+        for previous in [&*network, &client] {
+            let mut expected = list_addresses(previous);
+            expected[4] = "client:1000".into();
+            let next = previous.apply_amendments([certified.clone()]).unwrap();
+            assert_eq!(list_addresses(&next), expected);
+            let loaded = Network::from_toml(&next.to_toml()).unwrap();
+            assert_eq!(list_addresses(&loaded), expected);
+        }
+    }
 }
 
 #[test]

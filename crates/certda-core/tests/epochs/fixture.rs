@@ -11,11 +11,25 @@ pub fn create_first_network() -> Arc<Network> {
     create_network_with_retention(7, Some(DAY))
 }
 
+/// [`create_replacement`] with the address of every seat, as release 0.3.0 wrote each amendment.
+pub fn create_addressed_replacement(network: &Network, replacements: &[(u16, u8)]) -> Amendment {
+    let addresses = network.validators().iter().map(|info| info.address.clone());
+    Amendment {
+        addresses: addresses.collect(),
+        ..create_replacement(network, replacements)
+    }
+}
+
 /// The networks of epochs 0 to 3. Each amendment replaces seats that sign every test certificate.
 pub fn create_networks() -> [Arc<Network>; 4] {
     let first = create_first_network();
-    let second = replace_validators(&first, &[(0, 10)]);
-    let third = replace_validators(&second, &[(1, 11), (2, 12)]);
+    let apply_replacement = |network: &Arc<Network>, replacements: &[_]| {
+        let amendment = create_addressed_replacement(network, replacements);
+        let certified = certify_amendment(network, amendment);
+        Arc::new(network.apply_amendments([certified]).unwrap())
+    };
+    let second = apply_replacement(&first, &[(0, 10)]);
+    let third = apply_replacement(&second, &[(1, 11), (2, 12)]);
     let fourth = replace_validators(&third, &[(0, 13)]);
     [first, second, third, fourth]
 }

@@ -8,13 +8,14 @@ use std::sync::Arc;
 pub fn list_candidates(
     [first, network]: [&Arc<Network>; 2],
 ) -> Vec<(&'static str, CertifiedAmendment, &'static str)> {
-    let valid = create_replacement(network, &[(1, 20)]);
+    let valid = create_addressed_replacement(network, &[(1, 20)]);
     let edit = |change: &dyn Fn(&mut Amendment)| {
         let mut amendment = valid.clone();
         change(&mut amendment);
         certify_amendment(network, amendment)
     };
-    let replace = |seats: &[_]| certify_amendment(network, create_replacement(network, seats));
+    let replace =
+        |seats: &[_]| certify_amendment(network, create_addressed_replacement(network, seats));
     let change_admin = |seed: u8, change: &dyn Fn(&mut AdminChange)| {
         let mut admin = AdminChange::sign(&Ed25519SecretKey::from_seed([seed; 32]), network.id());
         change(&mut admin);
@@ -71,7 +72,7 @@ pub fn list_candidates(
         ),
         (
             "rival_of_known",
-            certify_amendment(first, create_replacement(first, &[])),
+            certify_amendment(first, create_addressed_replacement(first, &[])),
             "conflict",
         ),
         (
@@ -212,6 +213,11 @@ pub fn list_candidates(
             "below_quorum",
             tamper(&|certified| certified.certificate.signers.0[0] ^= 1),
             "invalid_certificate",
+        ),
+        (
+            "one_address",
+            edit(&|next| next.addresses[1..].fill(String::new())),
+            "valid",
         ),
     ]
 }

@@ -91,11 +91,16 @@ impl Store {
         Ok(write_marker(disk, owner, None)?)
     }
 
+    /// Whether a validator has been initialized or started on `disk`.
+    pub fn has_format_mark(disk: &dyn Disk) -> Result<bool, StoreError> {
+        Ok(allow_missing(disk.open_file(MARK_FILE))?.is_some())
+    }
+
     /// Fails if `disk` has no format mark, unless all of its segment directories are marked and unused.
     /// It is then an empty mount point, unless the operator states that the disk was replaced.
     pub fn check_data_directory(disk: &dyn Disk) -> Result<(), StoreError> {
         check_marker_absent(disk)?;
-        if allow_missing(disk.open_file(MARK_FILE))?.is_some() {
+        if Self::has_format_mark(disk)? {
             return Ok(());
         }
         for directory in disk.list_segment_directories() {

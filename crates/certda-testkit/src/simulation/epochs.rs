@@ -8,6 +8,7 @@ use super::cluster::{Loss, RunningValidator};
 use super::healing::CONVERGENCE_TIMEOUT;
 use super::probe::query_validator;
 use super::world::World;
+use certda_client::FileError;
 use certda_core::{
     Amendment, Certificate, CertifiedAmendment, CommitStatement, Epoch, Network, Request,
     SeatChange, SharedNetwork, Statement, Timestamp, ValidatorIndex, ValidatorKeys, VoteAggregator,
@@ -60,8 +61,8 @@ impl KeyFiles {
 }
 
 impl NextKeySource for KeyFiles {
-    fn read_next_keys(&self) -> Option<ValidatorKeys> {
-        self.next.lock().clone()
+    fn read_next_keys(&self) -> Result<Option<ValidatorKeys>, FileError> {
+        Ok(self.next.lock().clone())
     }
 
     fn erase_previous_keys(&self) {
@@ -164,18 +165,19 @@ pub(super) fn certify_retention(
         tracing::info!(%seat, ?event, epoch = %amendment.epoch, "seat change");
         world.count_event(&format!("epoch/{event:?}"));
         let node = cluster.get_node(seat);
-        let address = &mut amendment.addresses[seat.to_usize()];
+        let mut address = network.validators()[seat.to_usize()].address.clone();
         if let SeatEvent::Handover | SeatEvent::Move = event {
-            *address = format!("validator-{seat}.invalid:{}", amendment.epoch.0 + 1);
+            address = format!("validator-{seat}.invalid:{}", amendment.epoch.0 + 1);
+            amendment.addresses[seat.to_usize()].clone_from(&address);
         }
         match event {
             SeatEvent::Replacement | SeatEvent::Handover => {
-                node.replace_operator(address.clone(), new_keys.clone());
+                node.replace_operator(address, new_keys.clone());
                 new_operators.push(seat);
             }
             SeatEvent::Rotation => *node.key_files.next.lock() = Some(new_keys.clone()),
             SeatEvent::Move => {
-                node.address.clone_from(address);
+                node.address = address;
                 node.stop_for(Duration::ZERO);
                 continue;
             }

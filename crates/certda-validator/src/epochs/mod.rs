@@ -17,10 +17,11 @@ pub(crate) use confirmation::BLOCKING_CONFIRMATION_TIMEOUT;
 pub use discovery::wait_for_seat;
 pub(crate) use peer_transport::PeerTransport;
 pub use seat::{NextKeySource, load_stored_amendments};
-pub(crate) use seat::{Seat, find_seat};
+pub(crate) use seat::{Seat, find_seat, list_held_keys};
 
 use crate::admission::ConnectionAccount;
 use crate::validator::Validator;
+use certda_client::FileError;
 use certda_core::{
     AmendmentError, CertifiedAmendment, Credential, Epoch, Network, Principal, Refusal, Request,
     Response, SharedNetwork, ValidatorKeys,
@@ -101,8 +102,10 @@ impl Validator {
     }
 
     /// The keys to which an amendment can rotate this validator's seat.
-    pub async fn read_next_keys(&self) -> Option<ValidatorKeys> {
-        let source = self.epochs.next_keys.clone()?;
+    pub async fn read_next_keys(&self) -> Result<Option<ValidatorKeys>, FileError> {
+        let Some(source) = self.epochs.next_keys.clone() else {
+            return Ok(None);
+        };
         let read = move || source.read_next_keys();
         self.environment.run_job(JobClass::Commit, read).await
     }
@@ -167,11 +170,16 @@ impl Validator {
             return Ok(());
         }
         let current_keys = ValidatorKeys::clone(&self.get_keys());
-        let held_keys = Vec::from_iter(
-            [current_keys]
-                .into_iter()
-                .chain(self.read_next_keys().await),
-        );
+        let held_keys =
+            list_held_keys(&later, current_keys, self.read_next_keys().await).map_err(|error| {
+                Refusal::Agreement {
+                    cause: format!(
+                        "the validator cannot read its next key file: {}",
+                        error.cause
+                    ),
+                    is_temporary: true,
+                }
+            })?;
         let seat = find_seat(&later, &held_keys).filter(|seat| {
             seat.index == self.index && seat.is_held_since(current.epoch()) && !file.is_retired
         });

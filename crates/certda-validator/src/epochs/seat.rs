@@ -1,6 +1,7 @@
 //! Which seat a validator's keys have, and whether its directory has had that seat without a gap.
 
 use crate::validator::StartError;
+use certda_client::FileError;
 use certda_core::{
     Committee, Epoch, Network, RetentionSchedule, SharedNetwork, ValidatorIndex, ValidatorKeys,
 };
@@ -9,7 +10,8 @@ use std::sync::Arc;
 
 /// Where a validator finds the second seed of a rotation. Both methods may block.
 pub trait NextKeySource: Send + Sync + 'static {
-    fn read_next_keys(&self) -> Option<ValidatorKeys>;
+    /// `None` only if there is no such seed.
+    fn read_next_keys(&self) -> Result<Option<ValidatorKeys>, FileError>;
 
     /// Makes the next keys those of every later start. The amendment that rotates to them is synced.
     fn erase_previous_keys(&self);
@@ -54,6 +56,22 @@ pub(crate) fn find_seat(network: &Network, held_keys: &[ValidatorKeys]) -> Optio
         last_epoch,
         is_retired: last_epoch < network.epoch(),
     })
+}
+
+/// `keys`, and any `next_keys`. Fails if those are unreadable and `keys` have no seat in the latest
+/// epoch of `network`, since a rotation would then look like the loss of the seat.
+pub(crate) fn list_held_keys(
+    network: &Network,
+    keys: ValidatorKeys,
+    next_keys: Result<Option<ValidatorKeys>, FileError>,
+) -> Result<Vec<ValidatorKeys>, FileError> {
+    let mut held_keys = vec![keys];
+    match next_keys {
+        Ok(next_keys) => held_keys.extend(next_keys),
+        Err(error) if match_keys(network.committee(), &held_keys).is_none() => return Err(error),
+        Err(error) => tracing::error!(%error, "cannot read the next key"),
+    }
+    Ok(held_keys)
 }
 
 /// Advances `network` to the epoch of the data directory, if that is later. Returns its epoch file,

@@ -11,14 +11,14 @@ mod requests;
 use crate::validator::Validator;
 use certda_core::{
     AgreementError, AgreementState, AgreementStatus, EpochAnswers, PreparedAmendment, Record,
-    Refusal, Request, Response, SeatReport, ValidatorIndex, ValidatorState, ValidatorStatus,
-    Verified,
+    Refusal, Request, Response, SeatReport, Timestamp, ValidatorIndex, Verified,
 };
 use certda_net::JobClass;
 use futures::future::join_all;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Mutex, watch};
+use tokio::time::Instant;
 
 /// A seat that takes longer for its status counts as unavailable.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,6 +28,7 @@ pub(crate) struct Governance {
     state: watch::Sender<Arc<AgreementState>>,
     /// That of the last record appended. It is locked while a rule is applied and synced.
     revision: Mutex<u64>,
+    started_at: Instant,
 }
 
 impl Governance {
@@ -35,16 +36,13 @@ impl Governance {
         Self {
             state: watch::Sender::new(Arc::new(state)),
             revision: Mutex::new(revision),
+            started_at: Instant::now(),
         }
     }
 
     fn get_state(&self) -> Arc<AgreementState> {
         self.state.borrow().clone()
     }
-}
-
-fn is_seat_ready(status: &ValidatorStatus) -> bool {
-    status.state == ValidatorState::Ready
 }
 
 /// Each of `answers` is a seat, whether it is ready, and the difference of its clock.
@@ -97,6 +95,30 @@ impl Validator {
         Ok(next)
     }
 
+    /// [`Self::update_agreement`] for a `rule` that reads the clock, which `reports` must confirm.
+    async fn update_agreement_with_clock(
+        &self,
+        reports: EpochAnswers<SeatReport>,
+        rule: impl FnOnce(
+            &AgreementState,
+            &EpochAnswers<SeatReport>,
+            Timestamp,
+        ) -> Result<AgreementState, AgreementError>
+        + Send
+        + 'static,
+    ) -> Result<(), Refusal> {
+        let (environment, started_at) = (self.environment.clone(), self.governance.started_at);
+        let apply_rule = move |state: &AgreementState| {
+            let (uptime, now) = (started_at.elapsed(), environment.now());
+            rule(
+                &state.discard_clock_error(&reports, now, uptime)?,
+                &reports,
+                now,
+            )
+        };
+        self.update_agreement(apply_rule).await.map(drop)
+    }
+
     async fn verify_prepared_amendment(
         &self,
         prepared: PreparedAmendment,
@@ -113,7 +135,11 @@ impl Validator {
         let reports = EpochAnswers::new(&self.network);
         let query_seat = async |seat| {
             if seat == self.index {
-                return Some((seat, is_seat_ready(&self.get_status()), Duration::ZERO));
+                return Some((
+                    seat,
+                    self.get_status().is_ready_and_healthy(),
+                    Duration::ZERO,
+                ));
             }
             let sent_at = self.environment.now();
             let call = self.call_peer_within(REPORT_TIMEOUT, seat, &Request::GetStatus);
@@ -122,7 +148,7 @@ impl Validator {
             };
             let difference = (status.time.duration_since(sent_at))
                 .max(self.environment.now().duration_since(status.time));
-            Some((seat, is_seat_ready(&status), difference))
+            Some((seat, status.is_ready_and_healthy(), difference))
         };
         let seats = reports.network().thresholds().validator_indexes();
         let answers = join_all(seats.map(query_seat)).await;

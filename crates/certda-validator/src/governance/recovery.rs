@@ -58,9 +58,9 @@ impl Validator {
             (self.list_clock_differences().into_iter()).chain([(self.index, Duration::ZERO)]);
         let answers = clocks.map(|(seat, difference)| (seat, false, difference));
         let reports = insert_reports(EpochAnswers::new(&self.network), answers)?;
-        let environment = self.environment.clone();
-        self.update_agreement(move |state| state.finish_recovery([], &reports, environment.now()))
-            .await
-            .map(drop)
+        self.update_agreement_with_clock(reports, |state, reports, now| {
+            state.finish_recovery([], reports, now)
+        })
+        .await
     }
 }

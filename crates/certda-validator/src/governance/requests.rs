@@ -26,7 +26,9 @@ impl Validator {
 
     /// The operator may be able to read a key file that this process cannot.
     async fn check_next_keys(&self, draft: &Draft) -> Result<(), Refusal> {
-        let next_key = (self.read_next_keys().await).map(|keys| keys.identity_key.public_key());
+        let next_keys = (self.read_next_keys().await)
+            .inspect_err(|error| tracing::error!(%error, "cannot read the next key"));
+        let next_key = (next_keys.ok().flatten()).map(|keys| keys.identity_key.public_key());
         let mut changes = draft.amendment.seat_changes.iter();
         match changes
             .any(|change| change.seat == self.index && Some(change.identity_key) == next_key)
@@ -52,14 +54,14 @@ impl Validator {
         }
         let id = draft.compute_id();
         let reports = self.collect_seat_reports().await?;
-        let (keys, environment) = (self.get_keys(), self.environment.clone());
-        self.update_agreement(move |state| {
+        let keys = self.get_keys();
+        self.update_agreement_with_clock(reports, move |state, reports, now| {
             let status = state.create_status(reports.network().epoch());
             if status.lock == Some(id) && status.current_attempt == id.attempt {
                 // The others' approvals were a quorum, and this validator is already committing.
                 return Ok(state.clone());
             }
-            state.approve_draft(&keys.vote_key, draft, &reports, environment.now())
+            state.approve_draft(&keys.vote_key, draft, reports, now)
         })
         .await?;
         tracing::info!(amendment_hash = %id.amendment_hash, attempt = %id.attempt, "approved a draft");
@@ -72,9 +74,7 @@ impl Validator {
     ) -> Result<Response, Refusal> {
         self.check_operator(sender)?;
         let reports = self.collect_seat_reports().await?;
-        let environment = self.environment.clone();
-        self.update_agreement(move |state| state.withdraw_attempts(&reports, environment.now()))
-            .await?;
+        (self.update_agreement_with_clock(reports, AgreementState::withdraw_attempts)).await?;
         tracing::info!("withdrew from every attempt so far");
         Ok(Response::Done)
     }

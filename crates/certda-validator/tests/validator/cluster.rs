@@ -134,6 +134,15 @@ impl Cluster {
         }
     }
 
+    /// Restarts all validators, with clocks that are earlier by `step`.
+    pub async fn step_clocks_back(&mut self, step: Duration) {
+        let disks = Vec::from_iter((0..VALIDATOR_COUNT).map(|index| self.stop_node(index)));
+        self.started_at += step;
+        for (index, disk) in (0..).zip(disks) {
+            self.start_node(index, disk.unwrap()).await;
+        }
+    }
+
     /// Returns the disk, if the validator was running.
     pub fn stop_node(&mut self, index: u8) -> Option<MemoryDisk> {
         let node = self.nodes.remove(&index)?;

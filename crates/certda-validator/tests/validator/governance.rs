@@ -18,7 +18,7 @@ pub const LIAR: u8 = 3;
 pub async fn create_draft(cluster: &Cluster, port: u16) -> Draft {
     sleep(Duration::from_millis(1)).await;
     let mut amendment = cluster.network.create_amendment().unwrap();
-    amendment.addresses[0] = format!("moved:{port}");
+    amendment.addresses[usize::from(LIAR)] = format!("moved:{port}");
     let attempt = cluster.get_time();
     Draft { amendment, attempt }
 }
@@ -157,6 +157,60 @@ async fn a_seat_is_not_changed_while_another_is_down() {
     approve_draft(&cluster, &draft, &[0, 1, 2]).await;
     sleep(RETRY_PERIOD).await;
     assert_amendment(&cluster, Some(&draft)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seat_is_not_changed_beside_a_failed_disk_but_beside_a_suspension() {
+    let cluster = Cluster::start().await;
+    let report_status = |edit: fn(&mut ValidatorStatus)| {
+        let validator = cluster.nodes[&1].validator.clone();
+        cluster.set_script(move |_, receiver, request| {
+            let mut status = validator.get_status();
+            edit(&mut status);
+            (receiver == 1 && *request == Request::GetStatus)
+                .then(|| Response::Status(status.into()))
+        });
+    };
+    let mut draft = create_draft(&cluster, 1).await;
+    draft.amendment = testing::create_replacement(&cluster.network, &[(3, 9)]);
+    report_status(|status| {
+        (status.accepts_writes, status.problem) = (false, Some("the disk has failed".into()));
+    });
+    assert_refuses_draft(&cluster, 0, &draft, "the limit is 1: [1, 3]").await;
+    report_status(|status| status.suspended_app_count = 1);
+    approve_draft(&cluster, &draft, &[0]).await;
+}
+
+/// Approves a draft on `indexes` while all clocks are 5 minutes ahead. Returns whether a later one
+/// takes effect after the correction.
+async fn amend_after_clock_error(indexes: &[u8]) -> bool {
+    const CLOCK_ERROR: Duration = Duration::from_secs(300);
+    let mut cluster = Cluster::start().await;
+    sleep(CLOCK_ERROR).await;
+    approve_draft(&cluster, &create_draft(&cluster, 1).await, indexes).await;
+    cluster.network = cluster.nodes[&0].validator.get_network().get_latest();
+    cluster.step_clocks_back(CLOCK_ERROR).await;
+    sleep(Duration::from_secs(60)).await;
+    let draft = create_draft(&cluster, 2).await;
+    for index in 0..3 {
+        send_as(&cluster, index, index, create_approval(&draft)).await;
+    }
+    sleep(RETRY_PERIOD).await;
+    cluster.nodes[&0].validator.get_network().epoch() == draft.amendment.epoch
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_amendment_during_a_clock_error_blocks_no_later_one() {
+    assert!(amend_after_clock_error(&[0, 1, 2]).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the attempts are closed")]
+async fn known_issue_unfinished_approvals_during_a_clock_error_block_no_later_amendment() {
+    assert!(
+        amend_after_clock_error(&[0, 1]).await,
+        "known issue: the attempts are closed"
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -35,7 +35,7 @@ pub enum KeygenCommand {
         #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
         #[arg(required_unless_present = "seat")]
         address: Option<String>,
-        /// For `network amend`: sign the keys for this seat of --network, by default with its address
+        /// For `network amend`: sign the keys for this seat of --network, which keeps its address without --address
         #[arg(long, value_name = "INDEX")]
         seat: Option<u16>,
         /// The file to share [default: --output with the extension .public.toml]
@@ -113,7 +113,7 @@ fn create_admin_key(
 fn create_validator_keys(
     options: &GlobalOptions,
     key_path: &Path,
-    mut address: Option<String>,
+    address: Option<String>,
     seat: Option<ValidatorIndex>,
     public_path: &Path,
 ) -> Result<()> {
@@ -122,21 +122,19 @@ fn create_validator_keys(
     if let Some(seat) = seat {
         let network = options.read_network()?;
         let count = network.validators().len();
-        let info = network.validators().get(seat.to_usize()).ok_or_else(|| {
-            ExitReason::Usage.to_error(format!(
+        if seat.to_usize() >= count {
+            return Err(ExitReason::Usage.to_error(format!(
                 "--seat is {seat}, and the network has {count} validators"
-            ))
-        })?;
-        address.get_or_insert_with(|| info.address.clone());
+            )));
+        }
         network_id = Some(network.id());
     }
-    let address = address.context("--address is missing")?;
     let keys = ValidatorKeys::from_seed(create_secret_key(key_path, KeyRole::Validator)?);
     let text = match seat.zip(network_id) {
         Some((seat, id)) => {
             toml::to_string(&NewValidatorFile::sign(&keys, id, seat, address.clone()))
         }
-        None => toml::to_string(&keys.to_info(address.clone())),
+        None => toml::to_string(&keys.to_info(address.clone().context("--address is missing")?)),
     };
     write_output(public_path, text?.as_bytes())?;
     let summary = json!({

@@ -26,18 +26,20 @@ pub async fn describe_changes(
 ) -> Result<Vec<String>> {
     let mut lines = Vec::new();
     let seats = network.thresholds().validator_indexes();
-    for ((seat, info), address) in seats.zip(network.validators()).zip(&amendment.addresses) {
+    for (seat, info) in seats.zip(network.validators()) {
         if let Some(change) = (amendment.seat_changes.iter()).find(|change| change.seat == seat) {
             let (old_key, new_key) = (info.identity_key, change.identity_key);
             lines.push(format!(
                 "seat {seat}: key {old_key} is replaced by {new_key}"
             ));
         }
-        if info.address != *address {
-            lines.push(format!(
-                "seat {seat}: address {} becomes {address}",
-                info.address
-            ));
+        if let Some((_, address)) = amendment.list_moves().find(|(moved, _)| *moved == seat) {
+            lines.push(match info.address == address {
+                true => format!(
+                    "seat {seat}: address {address} replaces any other in every network file"
+                ),
+                false => format!("seat {seat}: address {} becomes {address}", info.address),
+            });
         }
     }
     let (old_retention, new_retention) = (

@@ -22,7 +22,8 @@ pub fn read_toml_file<T: DeserializeOwned>(path: &Path, description: &str) -> Re
 #[serde(deny_unknown_fields)]
 pub struct NewValidatorFile {
     pub seat: ValidatorIndex,
-    pub address: String,
+    /// `None` if the seat keeps its address.
+    pub address: Option<String>,
     identity_key: Ed25519PublicKey,
     vote_key: BlsPublicKey,
     proof_of_possession: BlsSignature,
@@ -34,7 +35,7 @@ impl NewValidatorFile {
         keys: &ValidatorKeys,
         network_id: NetworkId,
         seat: ValidatorIndex,
-        address: String,
+        address: Option<String>,
     ) -> Self {
         let change = SeatChange::sign(keys, network_id, seat);
         Self {

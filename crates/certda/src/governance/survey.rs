@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use certda_client::{Client, Reader};
 use certda_core::{
     Amendment, Draft, Network, PendingDraft, PreparedAmendment, Request, Response, Timestamp,
-    ValidatorIndex, ValidatorState, ValidatorStatus, list_pending_drafts,
+    ValidatorIndex, ValidatorStatus, list_pending_drafts,
 };
 use futures::future::join_all;
 use std::sync::Arc;
@@ -62,23 +62,40 @@ impl Survey {
         list_pending_drafts((self.list_answers()).map(|(index, status)| (index, status.agreement)))
     }
 
+    /// The answering seats that can still commit `attempt`, and those that have closed it.
+    pub fn partition_seats(
+        &self,
+        attempt: Timestamp,
+    ) -> (Vec<ValidatorIndex>, Vec<ValidatorIndex>) {
+        let (mut open_seats, mut closed_seats) = (Vec::new(), Vec::new());
+        for (seat, status) in self.list_answers() {
+            let current_attempt = status.agreement.current_attempt;
+            // The first approval of an epoch discards the attempt of an earlier clock error.
+            let is_discarded = status.agreement.approval.is_none()
+                && current_attempt > self.compute_max_attempt(status.time);
+            match current_attempt <= attempt || is_discarded {
+                true => open_seats.push(seat),
+                false => closed_seats.push(seat),
+            }
+        }
+        (open_seats, closed_seats)
+    }
+
     /// The seats that are not `ready` for every app, each with the reason.
     pub fn list_unready_seats(&self) -> Vec<(ValidatorIndex, String)> {
         let find_reason = |status: &Result<ValidatorStatus, String>| match status {
             Err(cause) => Some(cause.clone()),
+            Ok(status) if !status.is_ready_and_healthy() => Some(
+                (status.problem.clone())
+                    .or((status.recovery.as_ref()).map(|recovery| recovery.reason.clone()))
+                    .or(status.warning.clone())
+                    .unwrap_or_default(),
+            ),
             Ok(status) if status.suspended_app_count > 0 => Some(format!(
                 "it is suspended for {} apps, and counts as faulty for those",
                 status.suspended_app_count
             )),
-            Ok(status) if status.state == ValidatorState::Ready => None,
-            Ok(status) => Some(
-                (status
-                    .recovery
-                    .as_ref()
-                    .map(|recovery| recovery.reason.clone()))
-                .or(status.warning.clone())
-                .unwrap_or_default(),
-            ),
+            Ok(_) => None,
         };
         (self
             .network
@@ -103,12 +120,15 @@ impl Survey {
         }
     }
 
-    /// A withdrawal or a recovery closes attempts of the near future, so the attempt may be later than
-    /// `now`. No correct validator's is more than three times `clock_allowance` ahead.
+    /// No correct validator's `current_attempt` is later.
+    fn compute_max_attempt(&self, now: Timestamp) -> Timestamp {
+        now + 3 * self.network.parameters().clock_allowance + Duration::from_millis(1)
+    }
+
+    /// A withdrawal or a recovery closes attempts of the near future, so the attempt may be later than `now`.
     pub fn create_draft(&self, amendment: Amendment, now: Timestamp) -> Result<Draft> {
         (self.network.check_amendment(&amendment)).context("the amendment is invalid")?;
-        let step = Duration::from_millis(1);
-        let limit = now + 3 * self.network.parameters().clock_allowance + step;
+        let (step, limit) = (Duration::from_millis(1), self.compute_max_attempt(now));
         let attempts = (self.list_answers()).map(|(_, status)| status.agreement.current_attempt);
         let closed = attempts.filter(|attempt| *attempt <= limit).max();
         let attempt = closed.map_or(now, |closed| now.max(closed + step));

@@ -270,7 +270,8 @@ fn outdated_files_of_an_operator_are_reported_and_leave_the_data_directory_intac
 
 #[test]
 fn two_running_validators_swap_their_ports() {
-    let workspace = Workspace::with_localnet(SHORT_WINDOW);
+    // One amendment moves at most `f` seats.
+    let workspace = Workspace::with_localnet(&format!("{SHORT_WINDOW} --validators 7"));
     // Without `listen`, a validator follows the port of its seat.
     workspace.run_json("localnet down --dir net");
     let start_validator = |seat: usize| {
@@ -281,12 +282,12 @@ fn two_running_validators_swap_their_ports() {
         workspace.spawn_process(&format!("validator --config {name}.moved"))
     };
     let _validators = [0, 1].map(start_validator);
-    workspace.run_json("localnet start --dir net 2-3");
+    workspace.run_json("localnet start --dir net 2-6");
     let wait_for_epoch = |epoch: u64| {
         wait_until(|| {
             let output = workspace.run_command("status --json");
             let status: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
-            (0..4).all(|seat| {
+            (0..7).all(|seat| {
                 let validator = &status[seat];
                 validator["epoch"] == epoch && validator["state"] == "ready"
             })
@@ -297,8 +298,101 @@ fn two_running_validators_swap_their_ports() {
     let [first, second] = [0, 1].map(|seat| &network.validators()[seat].address);
     let changes = format!("--move 0={second} --move 1={first}");
     let approve = create_draft(&workspace, "draft", &changes);
-    for seat in 0..3 {
+    for seat in 0..5 {
         approve_draft(&workspace, &approve, seat);
     }
     wait_for_epoch(1);
+}
+
+#[test]
+fn a_draft_moves_only_the_seats_that_it_names_and_each_file_keeps_its_addresses() {
+    let workspace = Workspace::with_localnet(SHORT_WINDOW);
+    workspace.wait_until_ready();
+    let list_addresses = |name: &str| {
+        let network = read_network_file(&workspace.resolve_path(name)).unwrap();
+        Vec::from_iter(network.validators().iter().map(|info| info.address.clone()))
+    };
+    let text = String::from_utf8(workspace.read_file("net/network.toml")).unwrap();
+    workspace.write_file("own.toml", text.replace("127.0.0.1:", "localhost:"));
+    let names = ["net/network.toml", "own.toml"];
+    let expected = names.map(list_addresses);
+    assert_ne!(expected[0], expected[1]);
+
+    let moves = create_draft(&workspace, "moves", "--move 0=localhost:1 1=localhost:2");
+    let approve_moves = format!("{moves} {} --timeout 3s", format_config(2));
+    workspace.assert_failure(&approve_moves, 3, "the limit is 1: [0, 1]");
+    let occupied = format!("network amend --move 0={} --output draft", expected[0][1]);
+    workspace.assert_failure(&occupied, 1, "the address of seat 1");
+
+    workspace.run_json("keygen validator --network own.toml --seat 3 --output net/validators/3/validator.key.next --public-output 3.toml");
+    let approve = create_draft(&workspace, "draft", "--network own.toml --validator 3.toml");
+    for seat in 0..3 {
+        approve_draft(&workspace, &approve, seat);
+    }
+    for name in names {
+        let updated = workspace.run_json(&format!("network update --network {name}"));
+        assert_eq!(updated["epoch"], 1);
+    }
+    assert_eq!(names.map(list_addresses), expected);
+}
+
+#[test]
+fn an_attempt_that_too_few_validators_can_commit_is_reported_as_closed() {
+    let workspace = Workspace::with_localnet(SHORT_WINDOW);
+    workspace.wait_until_ready();
+    let approve = create_draft(&workspace, "draft", "");
+    approve_draft(&workspace, &approve, 0);
+    workspace.run_json(&format!("network withdraw {}", format_config(0)));
+    workspace.run_json("localnet kill --dir net 3");
+    let wait = get_text(&approve_draft(&workspace, &approve, 1), "waiting_for");
+    assert!(wait.contains("is closed on seats [0]"), "{wait}");
+    workspace.assert_failure(&format!("{approve} {}", format_config(0)), 1, "is closed");
+}
+
+#[test]
+fn a_rotation_waits_until_the_next_key_is_readable() {
+    let workspace = Workspace::with_localnet(SHORT_WINDOW);
+    workspace.wait_until_ready();
+    let next_path = "net/validators/3/validator.key.next";
+    workspace.run_json("keygen validator --seat 3 --output next.key --public-output 3.toml");
+    // As on a volume that is not mounted.
+    let target = workspace.resolve_path("mounted.key");
+    std::os::unix::fs::symlink(&target, workspace.resolve_path(next_path)).unwrap();
+    let approve = create_draft(&workspace, "draft", "--validator 3.toml");
+    for seat in 0..3 {
+        approve_draft(&workspace, &approve, seat);
+    }
+    let read_log =
+        || String::from_utf8(workspace.read_file("net/validators/3/validator.log")).unwrap();
+    wait_until(|| read_log().contains("cannot enter the epoch"));
+
+    std::fs::rename(workspace.resolve_path("next.key"), target).unwrap();
+    wait_until(|| workspace.run_json("status")[3]["epoch"] == 1);
+    assert!(read_log().contains("is_retired=false"), "{}", read_log());
+}
+
+#[test]
+fn a_key_without_a_seat_waits_unless_its_directory_has_a_validators_data() {
+    let workspace = Workspace::with_localnet(SHORT_WINDOW);
+    workspace.run_json("localnet kill --dir net 3");
+    workspace.run_json("keygen validator --seat 3 --output new.key");
+    std::fs::create_dir_all(workspace.resolve_path("data/.snapshot")).unwrap();
+    for (name, directory) in [("successor", "data"), ("used", "net/validators/3/data")] {
+        let config = "key = 'new.key'\nnetwork = 'net/network.toml'\n";
+        workspace.write_file(name, format!("{config}data_directory = '{directory}'"));
+    }
+    let mut successor = (workspace
+        .build_command("validator --config successor")
+        .spawn())
+    .unwrap();
+    let mut log = BufReader::new(successor.stderr.take().unwrap()).lines();
+    let is_waiting = log.any(|line| line.unwrap().contains("waiting for an amendment"));
+    // This one starts later, so it ends after any equal timeout of the successor.
+    let output = workspace.run_command("validator --config used");
+    let exit_status = successor.try_wait().unwrap();
+    successor.kill().unwrap();
+    successor.wait().unwrap();
+    assert_eq!((is_waiting, exit_status), (true, None));
+    assert_exit_code(&output, 1);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("holds a validator's data"));
 }

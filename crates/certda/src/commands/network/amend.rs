@@ -9,7 +9,7 @@ use crate::governance::{
 use crate::options::GlobalOptions;
 use crate::output::{check_output, print_summary, write_output};
 use crate::units::parse_positive_duration;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use certda_client::{Client, Reader, read_grant_file};
 use certda_core::{Amendment, AppGrant, Network, ValidatorIndex, to_milliseconds};
 use clap::ArgGroup;
@@ -22,7 +22,7 @@ use std::time::Duration;
 #[command(group(ArgGroup::new("grants").requires("admin")))]
 #[command(group(ArgGroup::new("changes").multiple(true).conflicts_with_all(["retry", "retry_locked"])))]
 pub struct AmendArguments {
-    /// Give a seat new keys and their address: the public file from `keygen validator --seat`
+    /// Give a seat new keys, and any address in the public file from `keygen validator --seat`
     #[arg(long, value_name = "PUBLIC_FILE", num_args = 1.., group = "changes")]
     validator: Vec<PathBuf>,
     /// Give a seat a new address
@@ -137,7 +137,8 @@ async fn build_amendment(
     if let Some(Retention(retention)) = arguments.retention {
         amendment.retention_ms = retention.map(to_milliseconds);
     }
-    let mut moves = arguments.moves.clone();
+    let moves = arguments.moves.iter().cloned();
+    let mut moves = Vec::from_iter(moves.map(|(seat, address)| (seat, Some(address))));
     for path in &arguments.validator {
         let file: NewValidatorFile =
             read_toml_file(path, "a public file from `keygen validator --seat`")?;
@@ -153,8 +154,9 @@ async fn build_amendment(
             .get_mut(seat.to_usize())
             .with_context(|| {
                 format!("seat {seat} does not exist: the network has {validator_count} validators")
-            })? = address;
+            })? = address.unwrap_or_default();
     }
+    check_free_addresses(network, &amendment)?;
     if let Some(path) = &arguments.admin {
         let file: NewAdminFile = read_toml_file(path, "a public file from `keygen admin`")?;
         let grants = list_kept_grants(client, network, arguments).await?;
@@ -162,6 +164,20 @@ async fn build_amendment(
         amendment.admin_change = Some(file.to_change(hashes.into_iter().collect()));
     }
     Ok(amendment)
+}
+
+/// Fails if `amendment` moves a seat to the address of one that stays.
+fn check_free_addresses(network: &Network, amendment: &Amendment) -> Result<()> {
+    for (seat, address) in amendment.list_moves() {
+        let mut seats = network.validators().iter().zip(&amendment.addresses);
+        let holder = seats.position(|(info, new_address)| {
+            new_address.is_empty() && info.address.eq_ignore_ascii_case(address)
+        });
+        if let Some(holder) = holder {
+            bail!("seat {seat} cannot move to {address}, which is the address of seat {holder}");
+        }
+    }
+    Ok(())
 }
 
 async fn list_kept_grants(

@@ -176,9 +176,23 @@ fn count_missing_approvals(survey: &Survey, progress: &PendingDraft) -> usize {
 
 fn describe_wait(survey: &Survey, progress: &PendingDraft) -> String {
     let quorum = survey.network.thresholds().quorum();
-    match count_missing_approvals(survey, progress) {
-        0 => format!("the commits of {quorum} validators, which need no operator"),
+    let missing_count = count_missing_approvals(survey, progress);
+    let wait = match missing_count {
+        0 => format!("the commits of {quorum} validators"),
         count => format!("{count} more of {quorum} approvals"),
+    };
+    let (open_seats, closed_seats) = survey.partition_seats(progress.id.attempt);
+    match (open_seats.len(), closed_seats.is_empty()) {
+        (count, _) if count >= quorum && missing_count == 0 => {
+            format!("{wait}, which need no operator")
+        }
+        (count, _) if count >= quorum => wait,
+        (count, true) => format!("{wait}, and only {count} validators answer"),
+        (count, false) => format!(
+            "{wait}, but attempt {} is closed on seats {:?} and open on only {count} that answer; make a new draft with `network amend --retry`",
+            progress.id.attempt,
+            Vec::from_iter(closed_seats.iter().map(|seat| seat.0))
+        ),
     }
 }
 
