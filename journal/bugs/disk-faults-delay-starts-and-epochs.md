@@ -1,10 +1,10 @@
-# Two disk faults that keep one validator waiting
+# Two disk faults that kept one validator waiting
 
-**The first is open.** Neither loses data or gives a wrong answer, and the validator counts among the f meanwhile.
+**Both are fixed.** Neither lost data or gave a wrong answer, and the validator counted among the f meanwhile.
 
-**A disk without a free block applies no amendment.** A validator that has filled its own disk keeps a headroom, and applies one there. If other files take that too, it cannot replace the file `epochs`, and retries until space is freed.
-Entering the epoch without a sync could reopen the previous one after a crash. A reserved file would need the size of every amendment so far, and would change the stored format.
+**A disk without a free block applied no amendment,** because the validator could not replace the file `epochs`. Entering the epoch without a sync could have reopened the previous one after a crash.
+It now frees part of a [reserve file](full-disk-has-no-way-out.md).
 
-**A stalled segment directory blocked a start.** [A timeout on each operation](stalled-directory-takes-all-threads.md) has fixed that.
+**A stalled segment directory blocked a start.** [Each operation now has a timeout](stalled-directory-takes-all-threads.md).
 
-**Tests.** `a_full_disk_applies_an_amendment_in_its_headroom` and `known_issue_a_disk_without_a_free_block_applies_no_amendment`.
+**Tests.** `a_full_disk_applies_an_amendment_in_its_headroom`, `a_disk_without_a_free_block_applies_an_amendment` and `a_stalled_segment_directory_does_not_block_a_start`.

@@ -51,10 +51,12 @@ impl EpochFile {
 impl Store {
     /// Replaces the file atomically. Calls must not overlap.
     pub fn write_epoch_file(&self, content: &EpochFile) -> Result<(), StoreError> {
-        let mut file = self.disk.create_file(TEMPORARY_EPOCH_FILE)?;
-        file.write_blocks(0, &[&seal_value(&(self.owner.network_id, content))])?;
-        file.sync_data()?;
-        self.disk.rename_file(TEMPORARY_EPOCH_FILE, EPOCH_FILE)?;
+        self.run_with_reserve(|| {
+            let mut file = self.disk.create_file(TEMPORARY_EPOCH_FILE)?;
+            file.write_blocks(0, &[&seal_value(&(self.owner.network_id, content))])?;
+            file.sync_data()?;
+            Ok(self.disk.rename_file(TEMPORARY_EPOCH_FILE, EPOCH_FILE)?)
+        })?;
         Ok(self.disk.sync_directory()?)
     }
 
@@ -72,7 +74,7 @@ impl Store {
         }
         if mark.epoch < epoch {
             (mark.epoch, mark.is_saved) = (epoch, false);
-            mark.save(&*self.disk)?;
+            self.run_with_reserve(|| Ok(mark.save(&*self.disk)?))?;
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! The work kept off the write path: checkpoints, segment rollover, preallocation and expiry.
 
 use crate::directories::LogStamp;
-use crate::disk::{BLOCK_BYTES, DiskFile, DiskSpace, to_usize};
+use crate::disk::{DiskFile, to_usize};
 use crate::error::{allow_missing, is_disk_full, is_transient};
 use crate::index::{Index, overlay::PAGE_LENGTH};
 use crate::log::SegmentId;
@@ -10,6 +10,7 @@ use crate::log::segment::{
     remove_segment, replace_with_tombstone, round_up_to_block, truncate_zero_tail,
 };
 use crate::log::writer::{LogAmount, MAX_BACKLOG_RECORD_COUNT};
+use crate::space::{SpaceState, limit_preallocation};
 use crate::{Store, StoreError};
 use certda_core::Timestamp;
 use std::sync::atomic::Ordering;
@@ -36,35 +37,29 @@ const CHECKED_SEGMENT_COUNT: usize = 2;
 /// Space is allocated for this many calls at the current write rate, so an idle store takes none.
 const PREALLOCATED_CALL_COUNT: u64 = 4;
 const MAX_PREALLOCATED_BYTES: u64 = 64 << 20;
-/// During a rollover, commits cannot use the preallocation of the other segment, and take the headroom
-/// instead. So a segment preallocates at most the reciprocal of this of the headroom.
-const PREALLOCATION_HEADROOM_DIVISOR: u64 = 4;
-/// Appends stop while this much, or a sixteenth of a small disk, is left for the index.
-const MAX_HEADROOM_BYTES: u64 = 1 << 30;
-/// Less free space than this counts as a full disk, so that the state does not flap.
-const MIN_APPEND_SPACE_BYTES: u64 = 16 << 10;
 
 /// A second handle on the active segment, so that no commit waits for maintenance.
-struct OpenSegment {
-    segment_id: SegmentId,
-    file: Box<dyn DiskFile>,
+pub(crate) struct OpenSegment {
+    pub segment_id: SegmentId,
+    pub file: Box<dyn DiskFile>,
     /// The last call that found it empty.
     empty_at: Duration,
 }
 
 pub(crate) struct Maintenance {
-    segment: Option<OpenSegment>,
+    pub segment: Option<OpenSegment>,
     /// Appends wait for this: a replay must not find new groups after a torn one.
-    has_checkpoint: bool,
+    pub has_checkpoint: bool,
     is_rollover_requested: bool,
-    elapsed: Duration,
+    pub elapsed: Duration,
     /// The last call that left no change for a checkpoint.
     checkpointed_at: Duration,
     /// Segments below this are wholly covered by a checkpoint.
     checkpointed_segment_id: SegmentId,
     checkpointed_damage_count: u64,
     previous_committed: LogAmount,
-    preallocation_bytes: u64,
+    pub preallocation_bytes: u64,
+    pub space: SpaceState,
     next_checked_segment_id: SegmentId,
     /// Files to shrink and to remove once a checkpoint covers them.
     closed_segments: Vec<SegmentId>,
@@ -85,6 +80,7 @@ impl Maintenance {
             checkpointed_damage_count: 0,
             previous_committed: LogAmount::default(),
             preallocation_bytes: 0,
+            space: SpaceState::default(),
             next_checked_segment_id: 0,
             closed_segments: (index.segments.iter())
                 .filter(|(_, segment)| segment.min_file_length != segment.get_used_length())
@@ -115,15 +111,6 @@ impl Maintenance {
             });
         }
     }
-}
-
-pub(crate) fn compute_headroom_bytes(space: DiskSpace) -> u64 {
-    (space.total_bytes / 16).min(MAX_HEADROOM_BYTES)
-}
-
-/// Applies the limit for a disk of this size to `preallocation_bytes`.
-fn limit_preallocation(preallocation_bytes: u64, space: DiskSpace) -> u64 {
-    preallocation_bytes.min(compute_headroom_bytes(space) / PREALLOCATION_HEADROOM_DIVISOR)
 }
 
 impl Store {
@@ -160,7 +147,7 @@ impl Store {
                 false => Index::defer_summaries,
             })?;
             self.update_index(Index::raise_missing_floor)?;
-            if self.is_checkpoint_due(state)? {
+            if self.schedule_index_merge(state) || self.is_checkpoint_due(state)? {
                 self.write_checkpoint(state)?;
             }
             self.skip_idle_time(state);
@@ -226,7 +213,13 @@ impl Store {
         if let Some(error @ StoreError::Failed(_)) = self.log.get_error() {
             return Err(error);
         }
-        let result = work(&mut state).and_then(|()| self.provide_space(&state));
+        let result = match work(&mut state) {
+            Ok(()) => self.provide_space(&mut state, false),
+            Err(error) if is_disk_full(&error) => {
+                self.provide_space(&mut state, true).and(Err(error))
+            }
+            result => result,
+        };
         let result = result.map_err(|error| {
             self.handle_index_error(&error);
             let is_refusing = is_disk_full(&error) || !is_transient(&error);
@@ -375,6 +368,7 @@ impl Store {
             Ok(!state.has_checkpoint
                 || self.is_rollover_due(state, index)
                 || committed.record_count - checkpointed.record_count >= CHECKPOINT_RECORD_COUNT
+                || state.space.is_checkpoint_due(committed, checkpointed)
                 || committed.bytes - checkpointed.bytes >= CHECKPOINT_LOG_BYTES
                 || index.tables.count_changes() >= CHECKPOINT_CHANGE_COUNT
                 || index.damage_count != state.checkpointed_damage_count
@@ -514,66 +508,6 @@ impl Store {
             if file.get_length()? > file_length {
                 file.set_length(file_length)?;
             }
-        }
-        Ok(())
-    }
-
-    /// The free bytes beyond the headroom, and beyond what a merge of the whole index takes.
-    pub(crate) fn compute_spare_bytes(&self, space: DiskSpace) -> u64 {
-        let index_bytes = self.peek_index(|index| index.tables.base.get_size_bytes());
-        (space.free_bytes).saturating_sub(compute_headroom_bytes(space) + index_bytes)
-    }
-
-    /// Extends the active segment ahead of the commits, and sets how much may be appended.
-    fn provide_space(&self, state: &Maintenance) -> io::Result<()> {
-        let open = state.segment.as_ref().ok_or(io::ErrorKind::StorageFull)?;
-        // Read before the measurements, so that a commit after them counts against the grant.
-        let committed = self.log.get_committed();
-        let (length, stored_bytes, (own_count, own_bytes)) = self.read_index(|index| {
-            let length = index
-                .segments
-                .get(&open.segment_id)
-                .map_or(0, |segment| segment.length);
-            let log_bytes: u64 = index
-                .segments
-                .values()
-                .filter(|segment| !segment.is_lost())
-                .map(|segment| u64::from(segment.length))
-                .sum();
-            let (own_count, own_bytes) = self.count_segments(index, None);
-            let index_bytes = index.tables.base.get_size_bytes();
-            Ok((
-                u64::from(length),
-                log_bytes + index_bytes,
-                (own_count, own_bytes + index_bytes),
-            ))
-        })?;
-        self.published.lock().0.stored_bytes = stored_bytes;
-        let allocated_bytes = open.file.get_length()?.saturating_sub(length);
-        let space = self.disk.get_space()?;
-        let spare_bytes = self.compute_spare_bytes(space);
-        let preallocation_bytes = limit_preallocation(state.preallocation_bytes, space);
-        if allocated_bytes < preallocation_bytes / 2 && preallocation_bytes < spare_bytes {
-            open.file
-                .allocate_space(round_up_to_block(length + preallocation_bytes))?;
-        }
-        let append_bytes = spare_bytes
-            .saturating_add(allocated_bytes)
-            .saturating_sub(BLOCK_BYTES as u64);
-        {
-            let statistics = &mut self.published.lock().0;
-            statistics.writable_bytes = append_bytes;
-            let directory = &mut statistics.data_directory;
-            (directory.segment_count, directory.stored_bytes) = (own_count, own_bytes);
-            directory.set_space(space, append_bytes);
-        }
-        // Preallocated blocks would take appends, but not the write that found the disk full.
-        let is_still_full =
-            spare_bytes == 0 && (self.log.get_error().is_some() || self.log.lacks_space());
-        if append_bytes < MIN_APPEND_SPACE_BYTES || is_still_full {
-            self.log.refuse_appends(StoreError::DiskFull);
-        } else {
-            self.log.grant_space(committed, append_bytes);
         }
         Ok(())
     }

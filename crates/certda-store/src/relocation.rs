@@ -7,7 +7,7 @@
 use crate::index::Index;
 use crate::log::{Location, SegmentId, writer::MAX_BACKLOG_RECORD_COUNT};
 use crate::run_check::find_intact_run;
-use crate::{Store, StoreError};
+use crate::{SpaceClass, Store, StoreError};
 use certda_core::{BlobId, CertificateKey, Record};
 use std::{io, ops::ControlFlow};
 
@@ -138,7 +138,8 @@ impl Store {
     pub fn commit_copies(&self, copies: &[Record]) -> Result<(), StoreError> {
         // Copies that did not fit are still buffered, and must not add up.
         self.commit()?;
-        self.log.append_records(self.encode_records(copies), true)?;
+        self.log
+            .append_records(self.encode_records(copies), SpaceClass::Relocation)?;
         self.commit().map(drop)
     }
 

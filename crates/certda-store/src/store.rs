@@ -14,7 +14,7 @@ use crate::retention::Retention;
 use crate::scratch::{ScratchFiles, remove_scratch_files};
 use crate::{
     Disk, EarlyExpiredCertificate, EncodedRecord, FragmentInfo, LogPosition, OpenedStore,
-    StoreError, StoreStatistics, index::Index,
+    SpaceClass, StoreError, StoreStatistics, index::Index,
 };
 use certda_core::{
     BlobId, Certificate, Codec, Network, Record, RetentionSchedule, Timestamp, ValidatorIndex,
@@ -41,6 +41,10 @@ pub struct Store {
     pub(crate) mark: Mutex<Mark>,
     pub(crate) maintenance: Mutex<Maintenance>,
     pub(crate) relocation: Mutex<Relocation>,
+    /// Held while a reserve file changes its length.
+    pub(crate) reserve_lock: Mutex<()>,
+    /// What the data directory's reserve file has lost since it was last full. Votes get none of it.
+    pub(crate) freed_reserve_bytes: AtomicU64,
     pub(crate) scratch_files: Mutex<ScratchFiles>,
     pub(crate) early_expired: Mutex<Vec<EarlyExpiredCertificate>>,
     /// Copies from the index, for the methods that never block on the disk.
@@ -124,6 +128,8 @@ impl Store {
             log: Log::new(index.progress.cursor.counts),
             maintenance: Mutex::new(Maintenance::new(&index)),
             relocation: Mutex::default(),
+            reserve_lock: Mutex::default(),
+            freed_reserve_bytes: AtomicU64::new(0),
             scratch_files: Mutex::default(),
             early_expired: Mutex::default(),
             published: Mutex::new((StoreStatistics::default(), Timestamp(0), index.retention)),
@@ -136,7 +142,7 @@ impl Store {
             disk,
         };
         // Starts a new segment, so that nothing is ever appended after a torn write.
-        match store.flush() {
+        match store.run_with_reserve(|| store.flush()) {
             Ok(()) | Err(StoreError::DiskFull) => {}
             Err(error) => return Err(error),
         }
@@ -167,11 +173,11 @@ impl Store {
     /// Every lost vote has a timestamp before `recovered_until`, and no later vote will.
     pub fn clear_lock_loss(&self, recovered_until: Timestamp) -> Result<(), StoreError> {
         self.lock_index(|index| index.progress.is_restored = false);
-        self.flush()?;
+        self.run_with_reserve(|| self.flush())?;
         let mut mark = self.mark.lock();
         (mark.lock_loss, mark.is_saved) = (None, false);
         mark.recovered_until = recovered_until;
-        Ok(mark.save(&*self.disk)?)
+        self.run_with_reserve(|| Ok(mark.save(&*self.disk)?))
     }
 
     /// The argument of the last `clear_lock_loss` on this disk, or zero.
@@ -202,9 +208,9 @@ impl Store {
         self.flush()
     }
 
-    /// Buffers all of `records` or none. Never blocks on the disk.
+    /// Buffers all of `records` or none, as [`SpaceClass::Vote`]. Never blocks on the disk.
     pub fn append(&self, records: &[Record]) -> Result<LogPosition, StoreError> {
-        self.append_encoded(self.encode_records(records))
+        self.append_encoded(self.encode_records(records), SpaceClass::Vote)
     }
 
     /// The part of [`Self::append`] whose time grows with the records' size.
@@ -214,8 +220,18 @@ impl Store {
     }
 
     /// The rest of [`Self::append`].
-    pub fn append_encoded(&self, records: Vec<EncodedRecord>) -> Result<LogPosition, StoreError> {
-        self.log.append_records(records, false)
+    pub fn append_encoded(
+        &self,
+        records: Vec<EncodedRecord>,
+        class: SpaceClass,
+    ) -> Result<LogPosition, StoreError> {
+        self.log.append_records(records, class)
+    }
+
+    /// Whether the store has space for `class`, and has not failed. Never blocks on the disk.
+    pub fn can_append(&self, class: SpaceClass) -> bool {
+        let maintenance_error = self.published.lock().0.write_error.clone();
+        self.log.can_append(class) && !matches!(maintenance_error, Some(StoreError::Failed(_)))
     }
 
     /// Writes and syncs everything appended so far. After `DiskFull` the records stay buffered for the next call.

@@ -74,6 +74,7 @@ pub struct StoreStatistics {
     /// Why appends are refused, if they are.
     pub write_error: Option<StoreError>,
     pub(crate) data_directory: DirectoryStatistics,
+    pub(crate) index_directory: Option<DirectoryStatistics>,
 }
 
 /// The data directory or a segment directory, as of its last check.

@@ -2,7 +2,7 @@
 
 use crate::validator::Validator;
 use certda_net::JobClass;
-use certda_store::Store;
+use certda_store::{SpaceClass, Store};
 use serde::Serialize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -97,7 +97,11 @@ impl Validator {
 
     /// What keeps the background work in the data directory from finishing, while votes continue.
     fn find_data_directory_warning(&self) -> Option<String> {
-        self.health.disk.find_relocation_problem()
+        let is_repair_paused =
+            self.store.can_append(SpaceClass::Vote) && !self.store.can_append(SpaceClass::Repair);
+        let warning = "repair is paused, so that votes keep the rest of the data directory's space";
+        (is_repair_paused.then(|| warning.to_owned()))
+            .or_else(|| self.health.disk.find_relocation_problem())
     }
 
     pub(crate) fn find_directory_warning(&self) -> Option<String> {

@@ -5,7 +5,7 @@ use crate::group_commit::GroupCommit;
 use crate::tuning::RECORDS_PER_MAINTENANCE;
 use crate::validator::to_refusal;
 use certda_core::{AppId, AppState, Record, Refusal};
-use certda_store::{EncodedRecord, LogPosition, Store};
+use certda_store::{EncodedRecord, LogPosition, SpaceClass, Store};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -56,13 +56,18 @@ impl Log {
     }
 
     /// Appends and applies all of `records`, or none. Returns a position that covers them, and all
-    /// earlier records of the apps in `guard`.
+    /// earlier records of the apps in `guard`. They finish earlier work, so a full disk takes some.
     pub fn append(
         &self,
         guard: &mut impl StatesGuard,
         records: &[Record],
     ) -> Result<LogPosition, Refusal> {
-        self.append_encoded(guard, self.store.encode_records(records), records)
+        self.append_encoded(
+            guard,
+            self.store.encode_records(records),
+            records,
+            SpaceClass::Completion,
+        )
     }
 
     /// Appends `encoded`, and applies `records`, which include those of them that change an app's state.
@@ -72,13 +77,17 @@ impl Log {
         guard: &mut impl StatesGuard,
         encoded: Vec<EncodedRecord>,
         records: &[Record],
+        class: SpaceClass,
     ) -> Result<LogPosition, Refusal> {
         if !records.iter().all(|record| guard.covers_record(record)) {
             let cause = "a record belongs to an app whose state is not locked".to_owned();
             return Err(Refusal::StorageFailed { cause });
         }
         if !encoded.is_empty() {
-            let position = self.store.append_encoded(encoded).map_err(to_refusal)?;
+            let position = self
+                .store
+                .append_encoded(encoded, class)
+                .map_err(to_refusal)?;
             let previous_count = self.record_count.fetch_max(position.0, Ordering::SeqCst);
             let due_count = self.maintenance_record_count.load(Ordering::Relaxed);
             if previous_count < due_count && due_count <= position.0 {
@@ -91,8 +100,16 @@ impl Log {
 
     /// Makes `records`, and everything appended before them, durable.
     pub async fn write(&self, records: &[Record]) -> Result<(), Refusal> {
+        self.write_in_class(records, SpaceClass::Completion).await
+    }
+
+    pub async fn write_in_class(
+        &self,
+        records: &[Record],
+        class: SpaceClass,
+    ) -> Result<(), Refusal> {
         let encoded = self.store.encode_records(records);
-        let position = self.append_encoded(&mut self.lock_apps(), encoded, records)?;
+        let position = self.append_encoded(&mut self.lock_apps(), encoded, records, class)?;
         self.sync(position).await
     }
 

@@ -3,7 +3,7 @@
 use crate::validator::Validator;
 use certda_core::Refusal;
 use certda_net::JobClass;
-use certda_store::{Phase, Store, StoreError};
+use certda_store::{Phase, SpaceClass, Store, StoreError};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
@@ -43,8 +43,10 @@ impl Validator {
                 }
                 let evidence_result =
                     agreed_time.map_or(Ok(()), |time| store.restore_time_evidence(time.min(now)));
+                let reserve_result = store.maintain_reserves();
                 (store.maintain_storage_until(may_expire.then_some(now), elapsed))
                     .and(evidence_result)
+                    .and(reserve_result)
             };
             let error = self.run_on_store(class, maintain).await.err();
             match &error {
@@ -87,7 +89,7 @@ impl Validator {
         };
         if !records.is_empty() {
             let record_count = records.len() as u64;
-            match self.log.write(&records).await {
+            match self.log.write_in_class(&records, SpaceClass::Vote).await {
                 Err(Refusal::DiskFull) => {
                     let commit = move |store: &Store| store.commit_copies(&records);
                     self.run_on_store(JobClass::Commit, commit).await?;

@@ -8,7 +8,7 @@ use certda_core::{
     AppState, BlobProposal, Intent, KeyRank, ProposalBody, Record, Refusal, SignerTable,
     StateProposal, Timestamp, Verified, WriterSignature,
 };
-use certda_store::LogPosition;
+use certda_store::{LogPosition, SpaceClass};
 use futures::future::BoxFuture;
 use std::sync::Arc;
 use tokio::time::{Instant, sleep_until};
@@ -186,7 +186,9 @@ impl Validator {
             .and_then(|()| decide(state, &mut records));
         encoded.extend(self.store.encode_records(&records));
         let has_records = !encoded.is_empty();
-        let position = self.log.append_encoded(&mut guard, encoded, &records)?;
+        let position = self
+            .log
+            .append_encoded(&mut guard, encoded, &records, SpaceClass::Vote)?;
         drop(guard);
         if decision.is_err() && has_records {
             // No vote waits for this commit, but readers see only committed records.

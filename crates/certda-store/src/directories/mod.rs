@@ -239,11 +239,17 @@ impl Store {
         self.files.directories.len()
     }
 
-    /// The data directory first, and then the segment directories. Never blocks on the disk.
+    /// The data directory, the segment directories, and then the index's if that is on another file
+    /// system. Never blocks on the disk.
     pub fn get_directory_statistics(&self) -> Vec<DirectoryStatistics> {
         let others = (self.files.directories.iter()).map(|other| other.statistics.lock().clone());
-        let data_directory = self.published.lock().0.data_directory.clone();
-        std::iter::once(data_directory).chain(others).collect()
+        let statistics = self.published.lock().0.clone();
+        let directories = std::iter::once(statistics.data_directory).chain(others);
+        directories.chain(statistics.index_directory).collect()
+    }
+
+    pub(crate) fn has_failed_directory(&self) -> bool {
+        (self.files.directories.iter()).any(|directory| directory.statistics.lock().has_failed)
     }
 
     /// The count and the bytes of the segments in a segment directory, or in the data directory for `None`.

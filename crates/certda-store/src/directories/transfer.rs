@@ -11,7 +11,7 @@ use crate::error::allow_missing;
 use crate::index::Index;
 use crate::log::SegmentId;
 use crate::log::segment::{SegmentInfo, format_segment_name, round_up_to_block};
-use crate::maintenance::compute_headroom_bytes;
+use crate::space::compute_headroom_bytes;
 use std::collections::BTreeSet;
 use std::{io, sync::Arc};
 
@@ -194,7 +194,8 @@ impl Store {
         if !is_retiring {
             // From here on, a start does not take the file's absence for a lock loss.
             self.lock_index(|index| index.mark_moved(segment_id, segment.salt));
-            self.force_checkpoint().map_err(io::Error::other)?;
+            self.run_with_reserve(|| self.force_checkpoint())
+                .map_err(io::Error::other)?;
         }
         let source = self.files.open_segment(segment_id)?.ok_or_else(|| {
             io::Error::other(format!("{} is missing", format_segment_name(segment_id)))

@@ -34,6 +34,11 @@ fn find_next_level(levels: &Levels, level: usize) -> Option<usize> {
 
 /// The merge of the latest batches, which is always short.
 pub(super) fn choose_batch_merge(levels: &Levels) -> Option<Merge> {
+    choose_any_batch_merge(levels).filter(|_| levels[0].run_count >= MERGED_BATCH_COUNT)
+}
+
+/// The first step of a full merge.
+pub(super) fn choose_any_batch_merge(levels: &Levels) -> Option<Merge> {
     let max_target_bytes = (levels[0].bytes * LEVEL_RATIO).min(MAX_BATCH_TARGET_BYTES);
     let target = match find_next_level(levels, 0) {
         None => LEVEL_COUNT - 1,
@@ -42,16 +47,24 @@ pub(super) fn choose_batch_merge(levels: &Levels) -> Option<Merge> {
         }
         Some(top) => top,
     };
-    (levels[0].run_count >= MERGED_BATCH_COUNT && !levels[target].is_busy)
-        .then_some(Merge { source: 0, target })
+    (levels[0].run_count > 0 && !levels[target].is_busy).then_some(Merge { source: 0, target })
 }
 
 /// The merge of a level that has outgrown its share of the next.
 pub(super) fn choose_level_merge(levels: &Levels) -> Option<Merge> {
+    find_level_merge(levels, LEVEL_RATIO)
+}
+
+/// The further steps of a full merge.
+pub(super) fn choose_any_level_merge(levels: &Levels) -> Option<Merge> {
+    find_level_merge(levels, u64::MAX)
+}
+
+fn find_level_merge(levels: &Levels, max_ratio: u64) -> Option<Merge> {
     (1..LEVEL_COUNT).find_map(|source| {
         let target = find_next_level(levels, source)?;
         let (upper, lower) = (levels[source], levels[target]);
-        let is_due = upper.run_count > 0 && upper.bytes * LEVEL_RATIO >= lower.bytes;
+        let is_due = upper.run_count > 0 && upper.bytes.saturating_mul(max_ratio) >= lower.bytes;
         (is_due && !upper.is_busy && !lower.is_busy).then_some(Merge { source, target })
     })
 }

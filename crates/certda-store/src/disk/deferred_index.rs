@@ -48,6 +48,10 @@ impl KeyValueIndex for DeferredIndex {
         self.tree.get().map_or(0, LsmIndex::get_size_bytes)
     }
 
+    fn request_full_merge(&self) {
+        self.tree.get().inspect(|tree| tree.request_full_merge());
+    }
+
     fn scrub_files(&self, max_bytes: u64) -> io::Result<()> {
         (self.tree.get()).map_or(Ok(()), |tree| tree.scrub_files(max_bytes))
     }

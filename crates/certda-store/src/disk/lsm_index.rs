@@ -1,6 +1,9 @@
 //! The real index: an LSM tree without a journal or a memtable. A batch becomes one sorted table.
 
-use super::compaction::{LEVEL_COUNT, Levels, Merge, choose_batch_merge, choose_level_merge};
+use super::compaction::{
+    LEVEL_COUNT, Levels, Merge, choose_any_batch_merge, choose_any_level_merge, choose_batch_merge,
+    choose_level_merge,
+};
 use super::directory::{describe_error, measure_space};
 use super::merge_filter::MergeFilterSource;
 use super::table_check::TableCheck;
@@ -20,6 +23,7 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::{fs, io, thread};
 use xxhash_rust::xxh3::xxh3_128;
@@ -32,7 +36,7 @@ const BLOOM_BITS_PER_KEY: f32 = 10.0;
 /// Reached only while merges do not fit on the disk. The manifest counts runs in one byte.
 const MAX_UNMERGED_BATCH_COUNT: usize = 200;
 /// Covers a table's metadata and the new version file.
-const BATCH_OVERHEAD_BYTES: u64 = 256 << 10;
+pub(crate) const BATCH_OVERHEAD_BYTES: u64 = 256 << 10;
 /// After that, a failed merge of the batches fails the next batch, and is repeated with it.
 const MAX_BATCH_MERGE_RETRY_COUNT: u32 = 5;
 
@@ -44,7 +48,9 @@ pub(super) struct LsmIndex {
     merge_filter: Arc<MergeFilterSource>,
     table_check: Mutex<TableCheck>,
     batch_merge_backoff: Mutex<MergeBackoff>,
-    compactor: Option<(mpsc::SyncSender<()>, thread::JoinHandle<()>)>,
+    is_full_merge_requested: AtomicBool,
+    /// Each message says whether the merge is a full one.
+    compactor: Option<(mpsc::SyncSender<bool>, thread::JoinHandle<()>)>,
 }
 
 struct SharedTree {
@@ -107,8 +113,13 @@ impl LsmIndex {
             .name("index-compactor".into())
             .spawn(move || {
                 let mut backoff = MergeBackoff::default();
-                for () in receiver {
-                    if let Err(error) = thread_shared.run_merges(choose_level_merge, &mut backoff) {
+                for is_full_merge in receiver {
+                    let choose = if is_full_merge {
+                        choose_any_level_merge
+                    } else {
+                        choose_level_merge
+                    };
+                    if let Err(error) = thread_shared.run_merges(choose, &mut backoff) {
                         *thread_shared.merge_error.lock() = Some(error);
                     }
                 }
@@ -121,6 +132,7 @@ impl LsmIndex {
                 max_retry_count: Some(MAX_BATCH_MERGE_RETRY_COUNT),
                 ..MergeBackoff::default()
             }),
+            is_full_merge_requested: AtomicBool::new(false),
             compactor: Some((sender, thread)),
         })
     }
@@ -316,7 +328,13 @@ impl KeyValueIndex for LsmIndex {
             _ => error,
         };
         shared.remove_failed_manifest()?;
-        (shared.run_merges(choose_batch_merge, &mut self.batch_merge_backoff.lock()))
+        let is_full_merge = self.is_full_merge_requested.swap(false, Ordering::Relaxed);
+        let choose = if is_full_merge {
+            choose_any_batch_merge
+        } else {
+            choose_batch_merge
+        };
+        (shared.run_merges(choose, &mut self.batch_merge_backoff.lock()))
             .map_err(discard_tables)?;
         let batch_bytes: usize = changes
             .iter()
@@ -334,7 +352,7 @@ impl KeyValueIndex for LsmIndex {
             .map_err(discard_tables)?;
         if let Some((sender, _)) = &self.compactor {
             // A full channel already holds a request.
-            let _ = sender.try_send(());
+            let _ = sender.try_send(is_full_merge);
         }
         Ok(())
     }
@@ -345,6 +363,10 @@ impl KeyValueIndex for LsmIndex {
 
     fn get_size_bytes(&self) -> u64 {
         self.shared.tree.disk_space()
+    }
+
+    fn request_full_merge(&self) {
+        self.is_full_merge_requested.store(true, Ordering::Relaxed);
     }
 
     fn scrub_files(&self, max_bytes: u64) -> io::Result<()> {

@@ -14,6 +14,7 @@ mod threads;
 
 pub use directory::{open_data_directory, open_directory};
 pub use identity::FileIdentity;
+pub(crate) use lsm_index::BATCH_OVERHEAD_BYTES;
 pub use memory::MemoryDisk;
 pub use memory_faults::DiskSnapshot;
 pub use threads::StallTimeouts;
@@ -107,6 +108,8 @@ pub trait KeyValueIndex: Send + Sync {
     /// never applies to later batches.
     fn set_expiry_filter(&self, filter: Option<ExpiryFilter>);
     fn get_size_bytes(&self) -> u64;
+    /// Makes the next batch start the merge of all earlier ones, which frees the deleted and expired entries.
+    fn request_full_merge(&self) {}
     /// Checks about `max_bytes` more of the index's files, if it has any.
     fn scrub_files(&self, _max_bytes: u64) -> io::Result<()> {
         Ok(())

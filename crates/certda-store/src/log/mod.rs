@@ -4,6 +4,7 @@ pub(crate) mod encoded_record;
 pub(crate) mod frame;
 pub(crate) mod scanner;
 pub(crate) mod segment;
+pub(crate) mod space_limits;
 pub(crate) mod writer;
 
 use borsh::{BorshDeserialize, BorshSerialize};

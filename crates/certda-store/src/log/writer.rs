@@ -3,6 +3,7 @@
 use super::encoded_record::EncodedRecord;
 use super::frame::MAX_APPEND_BYTES;
 use super::segment::ActiveSegment;
+use super::space_limits::{SpaceClass, SpaceLimits};
 use super::{CommittedRecord, FrameCounts, Location, RecordSummary};
 use crate::commit_marker::CommitMarker;
 use crate::{FragmentInfo, LogPosition, StoreError, disk::BLOCK_BYTES};
@@ -36,10 +37,13 @@ struct Buffer {
     appended: LogAmount,
     committed: LogAmount,
     checkpointed: LogAmount,
-    /// Appends are refused once `appended.bytes` would pass this.
-    space_limit_bytes: u64,
-    /// The largest append that passed that limit, until as many bytes are free.
+    limits: SpaceLimits,
+    /// The largest append that passed the limit for votes, until as many bytes are free.
     refused_bytes: u64,
+    /// The latest append that passed the limit for repair, until as many bytes are free.
+    refused_repair_bytes: u64,
+    /// Whether a completion was refused or a commit did not fit, since the last call of `take_space_request`.
+    is_space_requested: bool,
     /// Whether an append was refused for the distance from `checkpointed`.
     is_checkpoint_awaited: bool,
     error: Option<StoreError>,
@@ -79,18 +83,19 @@ impl Log {
         }
     }
 
-    /// With `may_use_headroom`, the caller has checked the free space.
     pub fn append_records(
         &self,
         records: Vec<EncodedRecord>,
-        may_use_headroom: bool,
+        class: SpaceClass,
     ) -> Result<LogPosition, StoreError> {
         let added = LogAmount {
             record_count: records.len() as u64,
             bytes: records.iter().map(EncodedRecord::count_bytes).sum(),
         };
+        let has_fragment =
+            (records.iter()).any(|record| matches!(record.summary, RecordSummary::Fragment { .. }));
         let mut buffer = self.buffer.lock();
-        buffer.admit_records(added, may_use_headroom)?;
+        buffer.admit_records(added, class, has_fragment)?;
         for record in records {
             if let RecordSummary::Fragment {
                 blob_id,
@@ -125,7 +130,10 @@ impl Log {
         };
         if !writer.group.is_empty() {
             let result = writer.write_group(&self.unfolded);
-            result.inspect_err(|error| self.refuse_appends(error.clone()))?;
+            result.inspect_err(|error| {
+                self.refuse_appends(error.clone());
+                self.buffer.lock().is_space_requested = true;
+            })?;
             self.buffer.lock().committed = appended;
         }
         Ok(LogPosition(appended.record_count))
@@ -149,14 +157,43 @@ impl Log {
         }
     }
 
-    /// Allows `free_bytes` beyond `committed`.
-    pub fn grant_space(&self, committed: LogAmount, free_bytes: u64) {
+    /// `limits` were measured when `committed` was. With `is_full`, only the headroom is left.
+    pub fn grant_space(&self, committed: LogAmount, limits: SpaceLimits, is_full: bool) {
         let mut buffer = self.buffer.lock();
-        buffer.space_limit_bytes = committed.bytes.saturating_add(free_bytes);
+        buffer.limits = limits;
+        if is_full {
+            buffer.error.get_or_insert(StoreError::DiskFull);
+            return;
+        }
         buffer.error.take_if(|error| *error == StoreError::DiskFull);
-        if buffer.refused_bytes <= free_bytes {
+        if committed.bytes + buffer.refused_bytes <= limits.vote_bytes {
             buffer.refused_bytes = 0;
         }
+        if committed.bytes + buffer.refused_repair_bytes <= limits.repair_bytes {
+            buffer.refused_repair_bytes = 0;
+        }
+    }
+
+    /// Whether a small append of `class` would be accepted, and for repair one like the last that was not.
+    pub fn can_append(&self, class: SpaceClass) -> bool {
+        let buffer = self.buffer.lock();
+        let mut total = buffer.appended;
+        total.bytes += BLOCK_BYTES as u64;
+        match &buffer.error {
+            None if class == SpaceClass::Repair => buffer.refused_repair_bytes == 0,
+            None => true,
+            Some(StoreError::DiskFull) => buffer.limits.is_within_headroom(class, false, total),
+            Some(_) => false,
+        }
+    }
+
+    /// A later repair may be smaller than the one that was refused.
+    pub fn forget_refused_repair(&self) {
+        self.buffer.lock().refused_repair_bytes = 0;
+    }
+
+    pub fn take_space_request(&self) -> bool {
+        mem::take(&mut self.buffer.lock().is_space_requested)
     }
 
     /// What may still be appended.
@@ -164,7 +201,7 @@ impl Log {
         let buffer = self.buffer.lock();
         match buffer.error {
             Some(_) => 0,
-            None => (buffer.space_limit_bytes).saturating_sub(buffer.appended.bytes),
+            None => (buffer.limits.vote_bytes).saturating_sub(buffer.appended.bytes),
         }
     }
 
@@ -210,7 +247,8 @@ impl Buffer {
     fn admit_records(
         &mut self,
         added: LogAmount,
-        may_use_headroom: bool,
+        class: SpaceClass,
+        has_fragment: bool,
     ) -> Result<(), StoreError> {
         if added.bytes > MAX_APPEND_BYTES.into() || added.record_count > MAX_GROUP_RECORD_COUNT {
             return Err(StoreError::Failed(format!(
@@ -222,9 +260,23 @@ impl Buffer {
             record_count: self.appended.record_count + added.record_count,
             bytes: self.appended.bytes + added.bytes,
         };
-        if total.bytes > self.space_limit_bytes && !may_use_headroom {
-            self.refused_bytes = self.refused_bytes.max(added.bytes);
-            self.error.get_or_insert(StoreError::DiskFull);
+        if class == SpaceClass::Repair
+            && self.error.is_none()
+            && total.bytes > self.limits.repair_bytes
+        {
+            self.refused_repair_bytes = added.bytes;
+            return Err(StoreError::DiskFull);
+        }
+        let may_use_headroom = self.limits.is_within_headroom(class, has_fragment, total);
+        if !may_use_headroom {
+            let is_too_long = total.bytes > self.limits.vote_bytes;
+            if is_too_long && class != SpaceClass::Repair {
+                self.refused_bytes = self.refused_bytes.max(added.bytes);
+            }
+            if is_too_long || total.record_count > self.limits.vote_record_count {
+                self.error.get_or_insert(StoreError::DiskFull);
+            }
+            self.is_space_requested |= class == SpaceClass::Completion && self.error.is_some();
         }
         if let Some(error) = &self.error
             && !(may_use_headroom && *error == StoreError::DiskFull)

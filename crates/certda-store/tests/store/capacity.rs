@@ -1,5 +1,7 @@
 //! A full disk, a full backlog, and the bytes that a block takes (T8).
 
+mod space_classes;
+
 use crate::fixture::*;
 use certda_core::*;
 use certda_store::{Disk, MemoryDisk, Store, StoreError};

@@ -9,6 +9,7 @@ use crate::tuning::{
 use crate::validator::Validator;
 use certda_core::{AppId, Record, Refusal, Subject, Timestamp, ValidatorIndex};
 use certda_net::sleep_unless_zero;
+use certda_store::SpaceClass;
 use futures::future::{join_all, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -131,7 +132,7 @@ impl Validator {
     fn can_complete(&self) -> bool {
         self.can_vote()
             && self.is_history_compared()
-            && self.store.get_statistics().write_error.is_none()
+            && self.store.can_append(SpaceClass::Completion)
     }
 
     /// How many tasks may start now. In a backlog they would take the capacity that ends it, unless a

@@ -4,7 +4,7 @@ use crate::promises::verify_assigned_fragment;
 use crate::validator::{Validator, to_refusal};
 use certda_core::{BlobId, Fragment, List, Record, Refusal, Response, Timestamp};
 use certda_net::JobClass;
-use certda_store::{BlobStatus, Store};
+use certda_store::{BlobStatus, SpaceClass, Store};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -100,7 +100,9 @@ impl Validator {
         let validator = self.clone();
         let select = move || validator.select_needed_fragments(fragments);
         let needed = (self.environment.run_job(JobClass::Background, select)).await?;
-        self.log.write(&needed.records).await?;
+        self.log
+            .write_in_class(&needed.records, SpaceClass::Repair)
+            .await?;
         (self.metrics.repaired_fragments).inc_by(needed.records.len() as u64);
         self.metrics.repaired_bytes.inc_by(needed.byte_count);
         drop(needed.guard);

@@ -11,7 +11,7 @@ use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{BlobId, List, Refusal, Request, Response, Timestamp, ValidatorIndex};
 use certda_net::{CallError, JobClass};
-use certda_store::MissingBlob;
+use certda_store::{MissingBlob, SpaceClass};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -192,8 +192,9 @@ impl Validator {
                 .set_fewest_holders(thresholds.validator_count());
             return Ok(None);
         }
-        if let Some(error) = self.store.get_statistics().write_error {
-            return Err(crate::validator::to_refusal(error));
+        if !self.store.can_append(SpaceClass::Repair) {
+            let error = self.store.get_statistics().write_error;
+            return Err(error.map_or(Refusal::DiskFull, crate::validator::to_refusal));
         }
         let page_length =
             PAGE_LENGTH.min(2 * schedule.window.get_batch_length() * thresholds.validator_count());

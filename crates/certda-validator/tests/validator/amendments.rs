@@ -28,6 +28,8 @@ async fn anyone_gets_the_amendments_after_an_epoch() {
 /// Returns the epoch of a validator that is given an amendment with `free_bytes` on its disk.
 async fn submit_amendment(free_bytes: u64) -> Epoch {
     let fixture = Fixture::start(Parameters::default()).await;
+    // The first maintenance creates the reserve file.
+    tokio::time::sleep(Duration::from_secs(1)).await;
     let used_bytes = fixture
         .disk
         .get_space()
@@ -56,12 +58,6 @@ async fn a_full_disk_applies_an_amendment_in_its_headroom() {
 
 /// Other files have taken the headroom.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the validator stays in its epoch")]
-async fn known_issue_a_disk_without_a_free_block_applies_no_amendment() {
-    let epoch = submit_amendment(0).await;
-    assert_eq!(
-        epoch,
-        Epoch(1),
-        "known issue: the validator stays in its epoch"
-    );
+async fn a_disk_without_a_free_block_applies_an_amendment() {
+    assert_eq!(submit_amendment(0).await, Epoch(1));
 }

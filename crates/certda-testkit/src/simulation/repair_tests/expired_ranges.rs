@@ -127,12 +127,29 @@ async fn an_expired_blob_with_one_holder_is_unavailable_until_a_recovery_ends() 
     finish_test(&world);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_learns_a_head_from_its_reserve() {
+    assert_eq!(post_beside_full_disk(true).await, Ok(()));
+}
+
 /// Comparisons carry only unexpired certificates, and a running validator repeats no catch-up.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: a validator keeps an outdated head")]
 async fn known_issue_a_validator_learns_a_head_that_expired_while_its_disk_was_full() {
+    let result = post_beside_full_disk(false).await;
+    assert!(
+        result.is_ok(),
+        "known issue: a validator keeps an outdated head: {result:?}"
+    );
+}
+
+/// Returns whether the validators converge once the block has expired and the disk has space.
+async fn post_beside_full_disk(has_reserve: bool) -> Result<(), String> {
     let world = start_custom_network(4, &[], RETENTION).await;
     let disk = world.cluster.lock().get_node(TARGET).disk.clone();
+    if !has_reserve {
+        certda_store::Disk::remove_file(&disk, "reserve").unwrap();
+    }
     disk.set_capacity(Some(super::super::faults::count_used_bytes(&disk)));
     let (_process, writer) = create_writer(&world);
     let post = writer.post_block(vec![1].into(), StateRoot::ZERO, Some(0));
@@ -145,8 +162,5 @@ async fn known_issue_a_validator_learns_a_head_that_expired_while_its_disk_was_f
     restart_target(&world);
     wait_for_success(60, async || check_convergence(&world).await).await;
     finish_test(&world);
-    assert!(
-        result.is_ok(),
-        "known issue: a validator keeps an outdated head: {result:?}"
-    );
+    result.map(drop)
 }
