@@ -61,8 +61,8 @@ pub enum CertificateClaim {
         header: StateHeader,
         timestamp: Timestamp,
     },
-    /// Otherwise a peer answers with its last expired state, if that reaches the sequence of `header`.
-    /// That proves no header.
+    /// Otherwise a peer answers with its last expired state, if that reaches the sequence of `header`,
+    /// or with its state at that sequence. That proves no header.
     Expired {
         header: StateHeader,
         timestamp: Timestamp,

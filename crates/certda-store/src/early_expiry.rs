@@ -5,7 +5,7 @@
 
 use crate::log::Location;
 use crate::{Store, StoreError};
-use certda_core::{BlobId, Record};
+use certda_core::{BlobId, Record, Timestamp};
 
 pub struct EarlyExpiredCertificate {
     /// The blob that the certificate makes validators store.
@@ -28,6 +28,15 @@ impl Store {
     /// What the scrub and the verification have found since the last call. Each pass finds them again.
     pub fn take_early_expired(&self) -> Vec<EarlyExpiredCertificate> {
         std::mem::take(&mut self.early_expired.lock())
+    }
+
+    /// [`Self::remove_missing_blobs`] for a blob whose certificate from `timestamp` has left the inventory.
+    pub fn forget_certificate(
+        &self,
+        blob_id: BlobId,
+        timestamp: Timestamp,
+    ) -> Result<(), StoreError> {
+        Ok(self.update_index(|index| index.forget_certificate(blob_id, timestamp))?)
     }
 
     pub fn reinstate_certificates(

@@ -3,7 +3,9 @@
 use super::{Index, keys, overlay::decode_value};
 use crate::log::{Location, SegmentId};
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{Bucket, Certificate, CertificateKey, Record, StateHeader, Subject, Timestamp};
+use certda_core::{
+    BlobId, Bucket, Certificate, CertificateKey, Record, StateHeader, Subject, Timestamp,
+};
 use std::{io, time::Duration};
 
 /// The latest certificate of one app and sequence.
@@ -148,6 +150,18 @@ impl Index {
             && self
                 .locate_fragment(certificate.subject.stored_blob_id())?
                 .is_some())
+    }
+
+    /// Does nothing unless the blob is missing from `timestamp`, with no fragment. Its usage counter
+    /// expired with its certificate.
+    pub fn forget_certificate(&mut self, blob_id: BlobId, timestamp: Timestamp) -> io::Result<()> {
+        self.update_blob(blob_id, None, |entry| {
+            if entry.get_location().is_none() && entry.get_certified_timestamp() == Some(timestamp)
+            {
+                (entry.certified, entry.usage_slot) = (None, None);
+                entry.promised = entry.promised.filter(|own| *own > timestamp);
+            }
+        })
     }
 
     /// Whether the inventory has a key with `timestamp`.

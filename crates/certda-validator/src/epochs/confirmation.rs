@@ -60,7 +60,12 @@ fn read_stored_copy(
     let reaches_sequence = |last: &Certificate| {
         (last.subject.state_header()).is_some_and(|own| own.sequence >= header.sequence)
     };
-    Ok(last_expired.filter(reaches_sequence).map(describe_copy))
+    // A state leaves the inventory before its segment is dropped, which a longer retention postpones.
+    let state = match last_expired.filter(reaches_sequence) {
+        Some(last) => Some(last),
+        None => store.read_states(header.app_id, header.sequence, 1)?.pop(),
+    };
+    Ok(state.map(describe_copy))
 }
 
 impl Validator {

@@ -102,7 +102,11 @@ impl Validator {
                     CertificateClaim::for_expiry,
                     PEER_TIMEOUT,
                 );
-                poll.await.accepted.pop()
+                let mut confirmations = poll.await;
+                if confirmations.is_inconclusive {
+                    return Err(PeerError::Timeout(PEER_TIMEOUT));
+                }
+                confirmations.accepted.pop()
             }
         };
         let Some(state) = accepted else {

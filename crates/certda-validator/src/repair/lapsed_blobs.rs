@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long such a blob delays `ready` if it is neither delivered nor ruled out, once it has expired for readers.
 const READY_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds each map. A blob that does not fit is added after a later failure.
@@ -66,62 +66,99 @@ fn read_certificates(
 }
 
 impl Validator {
-    /// Queues the blob for the next check, if its promise may have ended.
-    pub(super) fn record_failed_repair(&self, blob_id: BlobId, timestamp: Timestamp) {
+    /// Whether some epoch's retention from `timestamp` has ended, and this validator's has not.
+    fn may_have_lapsed(&self, timestamp: Timestamp) -> bool {
         let retention = self.network.find_shortest_retention(Epoch::FIRST);
         let cutoff = (self.get_agreed_time().zip(retention)).map(|(now, period)| now - period);
-        let mut failed = self.repair.lapsed_blobs.failed.lock();
-        if Some(timestamp) < cutoff && !self.is_expired(timestamp) && failed.len() < MAX_BLOB_COUNT
-        {
-            failed.insert(blob_id, timestamp);
+        Some(timestamp) < cutoff && !self.is_expired(timestamp)
+    }
+
+    /// Queues the blob for the next check, if its promise may have ended.
+    pub(super) fn record_failed_repair(&self, blob_id: BlobId, timestamp: Timestamp) {
+        let lapsed_blobs = &self.repair.lapsed_blobs;
+        if self.may_have_lapsed(timestamp) && lapsed_blobs.failed.lock().len() < MAX_BLOB_COUNT {
+            lapsed_blobs.failed.lock().insert(blob_id, timestamp);
         }
     }
 
     pub(crate) async fn run_lapsed_blob_checks(self: Arc<Self>) {
         self.wait_for_later_epoch(Epoch::FIRST).await;
-        let lapsed_blobs = &self.repair.lapsed_blobs;
         loop {
             sleep(CHECK_INTERVAL).await;
             if self.store.get_statistics().missing_count == 0 {
-                lapsed_blobs.claimed.lock().clear();
+                self.repair.lapsed_blobs.claimed.lock().clear();
             }
-            let failed = Vec::from_iter(std::mem::take(&mut *lapsed_blobs.failed.lock()));
-            for keys in failed.chunks(MAX_LIST_LENGTH) {
-                if let Err(refusal) = self.check_lapsed_blobs(keys.to_vec()).await {
-                    tracing::debug!(%refusal, "cannot check the blobs past their promises");
-                }
+            if let Err(refusal) = self.check_failed_blobs().await {
+                tracing::debug!(%refusal, "cannot check the blobs past their promises");
             }
+        }
+    }
+
+    /// Peers delete whole periods, so one deleted blob starts a check of the whole missing list.
+    async fn check_failed_blobs(self: &Arc<Self>) -> Result<(), Refusal> {
+        let failed = Vec::from_iter(std::mem::take(&mut *self.repair.lapsed_blobs.failed.lock()));
+        let mut has_found_deleted = false;
+        for keys in failed.chunks(MAX_LIST_LENGTH) {
+            has_found_deleted |= self.check_lapsed_blobs(keys.to_vec()).await?;
+        }
+        if !has_found_deleted {
+            return Ok(());
+        }
+        let mut cursor = None;
+        loop {
+            let list = move |store: &Store| store.list_missing(cursor.as_ref(), MAX_LIST_LENGTH);
+            let page = self.run_on_store(JobClass::Background, list).await?;
+            let Some(last) = page.last() else {
+                return Ok(());
+            };
+            cursor = Some(*last);
+            let keys = page.iter().map(|blob| (blob.blob_id, blob.timestamp));
+            let keys = keys.filter(|(_, timestamp)| self.may_have_lapsed(*timestamp));
+            self.check_lapsed_blobs(keys.collect()).await?;
         }
     }
 
     /// A promised blob has `k` correct holders, so one that cannot have `k` has no promise, hidden or not.
-    async fn check_lapsed_blobs(self: &Arc<Self>, keys: Vec<MissingKey>) -> Result<(), Refusal> {
-        let certificates = self.select_lapsed_certificates(keys).await?;
-        if certificates.is_empty() {
-            return Ok(());
+    /// Returns whether it removed such a blob from the missing list.
+    async fn check_lapsed_blobs(self: &Arc<Self>, keys: Vec<MissingKey>) -> Result<bool, Refusal> {
+        // A full comparison brings back each certificate that the peers still list.
+        let has_all_certificates = self.is_inventory_scanned();
+        let lapsed = self.select_lapsed_blobs(keys).await?;
+        if lapsed.is_empty() {
+            return Ok(false);
         }
-        let blobs = (certificates.iter()).map(|own| (own.subject.stored_blob_id(), None));
-        let claims = self.poll_holders(&Vec::from_iter(blobs)).await;
+        let blobs = Vec::from_iter(lapsed.iter().map(|((blob_id, _), _)| (*blob_id, None)));
+        let claims = self.poll_holders(&blobs).await;
         let mut deleted = Vec::new();
-        for (certificate, holders) in certificates.into_iter().zip(claims.holders) {
+        for ((key, certificate), holders) in lapsed.into_iter().zip(claims.holders) {
+            let is_expired = certificate
+                .as_ref()
+                .map_or(has_all_certificates, |own| self.is_certificate_expired(own));
             if self.is_short_of_holders(claims.answer_count, holders.len()) {
-                deleted.push(certificate);
-            } else if claims.answer_count >= self.network.thresholds().quorum()
-                && self.is_certificate_expired(&certificate)
-            {
-                let key = (certificate.subject.stored_blob_id(), certificate.timestamp);
+                deleted.push((key, certificate));
+            } else if is_expired && claims.answer_count >= self.network.thresholds().quorum() {
                 self.repair.lapsed_blobs.record_claims(key);
             }
         }
-        let remove = move |store: &Store| store.remove_missing_blobs(&deleted);
-        self.run_on_store(JobClass::Background, remove).await
+        let has_deleted = !deleted.is_empty();
+        let remove = move |store: &Store| {
+            deleted.into_iter().try_for_each(
+                |((blob_id, timestamp), certificate)| match certificate {
+                    Some(certificate) => store.remove_missing_blobs(&[certificate]),
+                    None => store.forget_certificate(blob_id, timestamp),
+                },
+            )
+        };
+        self.run_on_store(JobClass::Background, remove).await?;
+        Ok(has_deleted)
     }
 
-    /// A certificate for each of `keys` whose stored certificates have all passed their promises.
-    async fn select_lapsed_certificates(
+    /// Those of `keys` whose stored certificates have all passed their promises, each with the one that
+    /// expires last. A blob's entry outlives a certificate that expired before the horizon decreased.
+    async fn select_lapsed_blobs(
         &self,
         keys: Vec<MissingKey>,
-    ) -> Result<Vec<Certificate>, Refusal> {
+    ) -> Result<Vec<(MissingKey, Option<Certificate>)>, Refusal> {
         let (network, now) = (self.network.get_latest(), self.get_agreed_time());
         let select = move |store: &Store| {
             let has_lapsed = |certificate: &Certificate| {
@@ -129,10 +166,12 @@ impl Validator {
             };
             let mut selected = Vec::new();
             for key in keys {
-                let mut certificates = read_certificates(store, key)?;
+                let certificates = read_certificates(store, key)?;
                 if certificates.iter().all(has_lapsed) {
-                    certificates.sort_by_key(|own| network.compute_expiry_time(own));
-                    selected.extend(certificates.pop());
+                    let last = certificates
+                        .into_iter()
+                        .max_by_key(|own| network.compute_expiry_time(own));
+                    selected.push((key, last));
                 }
             }
             Ok(selected)

@@ -23,6 +23,7 @@ mod forged_completions;
 mod future_votes;
 mod intents;
 mod invalid_uploads;
+mod lapsed_blobs;
 mod late_completions;
 mod lost_fragments;
 mod old_certificates;

@@ -11,37 +11,40 @@ use crate::simulation::request_filter::filter_requests;
 use certda_core::{Certificate, Epoch, Subject};
 use certda_store::Disk;
 
-const SEATS: [ValidatorIndex; 4] = [V0, V1, V2, V3];
-const SHORT: Duration = Duration::from_secs(20);
-const MEDIUM: Duration = Duration::from_secs(100);
-const LONG: Duration = Duration::from_secs(300);
+pub(super) const SEATS: [ValidatorIndex; 4] = [V0, V1, V2, V3];
+pub(super) const SHORT: Duration = Duration::from_secs(20);
+pub(super) const MEDIUM: Duration = Duration::from_secs(100);
+pub(super) const LONG: Duration = Duration::from_secs(300);
 /// From the end of a retention until every validator has deleted the data.
-const DELETION_DELAY: Duration = Duration::from_secs(30);
+pub(super) const DELETION_DELAY: Duration = Duration::from_secs(30);
 const DAY_MS: i64 = 86_400_000;
 
-async fn start_with_retention(retention: Duration) -> Arc<World> {
+pub(super) async fn start_with_retention(retention: Duration) -> Arc<World> {
     start_epoch_network(|scenario| scenario.parameters.retention = Some(retention)).await
 }
 
-async fn change_retention(world: &World, retention: Option<Duration>) {
+pub(super) async fn change_retention(world: &World, retention: Option<Duration>) {
     certify_retention(world, &[], retention);
     deliver_to_seats(world, SEATS).await;
 }
 
-async fn post_block(writer: &Writer, number: u8) -> Certificate {
+pub(super) async fn post_block(writer: &Writer, number: u8) -> Certificate {
     let post = writer.post_block(vec![number; 100].into(), StateRoot::ZERO, None);
     let certificate = post.await.unwrap().into_inner();
     writer.flush().await;
     certificate
 }
 
-async fn sleep_until_age(world: &World, certificate: &Certificate, age: Duration) {
+pub(super) async fn sleep_until_age(world: &World, certificate: &Certificate, age: Duration) {
     let remaining = (certificate.timestamp + age).duration_since(world.read_true_time());
     assert!(!remaining.is_zero(), "the age of {age:?} has passed");
     sleep(remaining).await;
 }
 
-async fn read_block(world: &Arc<World>, certificate: &Certificate) -> Result<(), ReadError> {
+pub(super) async fn read_block(
+    world: &Arc<World>,
+    certificate: &Certificate,
+) -> Result<(), ReadError> {
     let header = certificate.subject.state_header().unwrap();
     let reader = create_reader(world);
     let block = reader.get_block(header.app_id, header.sequence).await;
@@ -69,7 +72,7 @@ async fn replace_every_disk(world: &Arc<World>) {
     }
 }
 
-fn stop_seat(world: &World, seat: ValidatorIndex, downtime: Duration) {
+pub(super) fn stop_seat(world: &World, seat: ValidatorIndex, downtime: Duration) {
     world.cluster.lock().get_node(seat).stop_for(downtime);
 }
 
