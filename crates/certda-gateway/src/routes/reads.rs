@@ -15,7 +15,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use axum_extra::extract::WithRejection;
 use certda_client::{ReadError, Reader};
-use certda_core::{AppId, Artifact, BlobId};
+use certda_core::{AppId, Artifact, BlobId, Certificate, Verified};
 use certda_net::ConnectionOwner;
 use serde::Deserialize;
 use std::time::Duration;
@@ -89,7 +89,37 @@ impl WaitQuery {
     }
 }
 
-/// Tells the reader of an expired `sequence` where to continue.
+/// For a header that is locked, has no certificate, and whose signature has expired.
+fn create_unfinished_error() -> ApiError {
+    Reason::Pending.with_message(
+        "pending: the app has not finished a locked header within the retention; its next write or \
+         `synchronize` may still certify that header",
+    )
+}
+
+/// A sequence is reported as expired only with a certificate at or above it, since a reader then skips it.
+async fn find_retained_state(
+    context: &GatewayContext,
+    app_id: AppId,
+    sequence: u64,
+    query: &WaitQuery,
+) -> Result<Verified<Certificate>, ApiError> {
+    let error = match context
+        .find_state(app_id, sequence, query.get_wait()?)
+        .await
+    {
+        Err(error) if error.reason == Reason::Expired => error,
+        result => return result,
+    };
+    let skip = async |reader: Reader| reader.skip_expired_states(app_id, sequence).await;
+    Err(match context.run_lookup(skip).await {
+        Ok(next_sequence) if next_sequence > sequence => error.with_next_sequence(next_sequence),
+        Err(error) if error.reason != Reason::Expired => error,
+        _ => create_unfinished_error(),
+    })
+}
+
+/// Tells the reader of the expired block of a certified `sequence` where to continue.
 async fn describe_expiry<T>(
     context: &GatewayContext,
     app_id: AppId,
@@ -143,8 +173,7 @@ pub async fn get_block(
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     // Two steps, so that a client that polls for a future block reserves no blob memory.
-    let result = (context.find_state(app_id, sequence, query.get_wait()?)).await;
-    let certificate = describe_expiry(&context, app_id, sequence, result).await?;
+    let certificate = find_retained_state(&context, app_id, sequence, &query).await?;
     let read = async |reader: Reader| reader.get_certified_blob(&certificate).await;
     let blob_id = certificate.subject.blob_id();
     let result = context.run_blob_read(source, blob_id, read).await;
@@ -201,8 +230,7 @@ pub async fn get_state(
     WithRejection(Path(StatePath { app_id, sequence }), _): ApiPath<StatePath>,
     WithRejection(Query(query), _): ApiQuery<WaitQuery>,
 ) -> Result<Response, ApiError> {
-    let result = (context.find_state(app_id, sequence, query.get_wait()?)).await;
-    let certificate = describe_expiry(&context, app_id, sequence, result).await?;
+    let certificate = find_retained_state(&context, app_id, sequence, &query).await?;
     describe_state_certificate(&context, &certificate).map(mark_immutable)
 }
 
@@ -215,7 +243,11 @@ pub async fn get_head(
     State(context): SharedContext,
     WithRejection(Path(AppPath { app_id }), _): ApiPath<AppPath>,
 ) -> Result<Json<StateCertificate>, ApiError> {
-    let certificate = context.look_up_state(app_id, None).await?;
+    // A certified head never expires.
+    let certificate = match context.look_up_state(app_id, None).await {
+        Err(error) if error.reason == Reason::Expired => Err(create_unfinished_error()),
+        result => result,
+    }?;
     describe_state_certificate(&context, &certificate)
 }
 

@@ -2,7 +2,10 @@
 
 use crate::support::*;
 use certda_client::Writer;
-use certda_core::{AppId, ProposalBody, Refusal, Request, StateRoot};
+use certda_core::{
+    AppId, Proposal, ProposalBody, Refusal, Request, StateHeader, StateProposal, StateRoot,
+    ValidatorIndex,
+};
 use certda_gateway::GatewayConfig;
 use certda_net::CallError;
 use futures::future::{FutureExt, join_all};
@@ -176,4 +179,53 @@ async fn a_takeover_finishes_state_posts_whose_blobs_exceed_the_write_budget() {
     let gateway = start_retrieving_gateway(&network, true).await;
     expect_largest_blocks(&gateway, 3).await;
     gateway.wait_for_metric("buffered_write_bytes", 0).await;
+}
+
+/// Only validator 0 has the header and a fragment, and every quorum needs that validator.
+#[tokio::test]
+async fn a_locked_header_that_outlasts_the_retention_reads_as_pending() {
+    let network = TestNetwork::start_with("--retention 2s");
+    let gateway = network.start_gateway("--apps-dir apps --timeout 2s").await;
+    let (client, directory) = (network.create_client(), network.get_path("apps/app-0"));
+    let app_id = Writer::open(client.clone(), &directory)
+        .await
+        .unwrap()
+        .app_id();
+    let key = certda_client::read_writer_key(&directory).unwrap();
+    let blob = client
+        .network
+        .codec()
+        .encode_blob(app_id, "block".into())
+        .unwrap();
+    let header = StateHeader::new_successor(app_id, None, blob.blob_id(), StateRoot([1; 32]));
+    network.run_localnet("kill 3");
+    wait_until("a vote for the header", async || {
+        let now = client.environment.now();
+        let proposal = StateProposal::sign(&key, client.network.id(), header, now, false);
+        let request = Request::Propose(Proposal {
+            body: ProposalBody::State(proposal),
+            fragment: Some(blob.get_fragment(ValidatorIndex(0))),
+            hash_hint: None,
+        });
+        (client.transport.call(ValidatorIndex(0), &request).await).is_ok()
+    })
+    .await;
+    let other_app_id = gateway
+        .app_ids
+        .iter()
+        .find(|own| **own != app_id.to_string())
+        .unwrap();
+    for route in ["blocks/0", "states/0", "head"] {
+        wait_until("the header to expire", async || {
+            // A validator's expiry time advances with new certificates.
+            let path = format!("/v1/apps/{other_app_id}/blobs");
+            gateway.put(&path, "blob").send().await.unwrap();
+            let request = gateway.get(&format!("/v1/apps/{app_id}/{route}"));
+            let response = request.send().await.unwrap();
+            let (status, body) = (response.status(), response.text().await.unwrap());
+            assert_eq!(status, 503, "{route}: {body}");
+            body.contains("within the retention")
+        })
+        .await;
+    }
 }
