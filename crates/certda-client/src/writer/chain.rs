@@ -162,7 +162,7 @@ impl Chain {
         self.head.as_ref()
     }
 
-    fn head_header(&self) -> Option<&StateHeader> {
+    pub fn head_header(&self) -> Option<&StateHeader> {
         self.head.as_ref()?.subject.state_header()
     }
 

@@ -491,7 +491,7 @@ impl Driver {
                 call_index: call.index,
                 post: post.clone(),
                 sequence: call.sequence,
-                next_sequence: self.chain.next_sequence(),
+                head: self.chain.head_header().copied(),
                 deadline: call.deadline,
             };
             self.preparation = Some((call.index, preparation.prepare_call().boxed()));

@@ -3,7 +3,7 @@
 
 use super::context::Context;
 use super::error::WriteError;
-use super::history::{FirstAttempt, PostHistory, StateContent};
+use super::history::{FirstAttempt, PostHistory, StateContent, get_content};
 use crate::ReadError;
 use crate::reader::{StateRange, retry_read};
 use certda_core::{BlobId, StateHeader};
@@ -11,17 +11,25 @@ use parking_lot::Mutex;
 use std::ops::Range;
 use tokio::time::Instant;
 
-/// `None` if the call at `call_index` is a new state. `next_sequence` follows the head.
+/// `None` if the call at `call_index` is a new state.
 pub(super) async fn find_first_attempt(
     context: &Context,
     history: &Mutex<PostHistory>,
     (call_index, content): (u64, StateContent),
-    next_sequence: u64,
+    head: Option<StateHeader>,
     deadline: Instant,
 ) -> Result<Option<FirstAttempt>, WriteError> {
+    let next_sequence = head.map_or(0, |head| head.sequence.saturating_add(1));
     let find_known = || (history.lock()).find_first_attempt(call_index, content, next_sequence);
     if let Some(first_attempt @ FirstAttempt::Certain { .. }) = find_known() {
         return Ok(Some(first_attempt));
+    }
+    // The search cannot find an expired state, nor its blob.
+    if let Some(head) = head.filter(|head| get_content(head) == content)
+        && history.lock().is_unsearched(head.sequence)
+    {
+        let sequence = Some(head.sequence);
+        return Ok(Some(FirstAttempt::Possible { sequence }));
     }
     let ranges = history.lock().list_unsearched_ranges();
     let Some(ranges) = ranges else {
@@ -30,7 +38,10 @@ pub(super) async fn find_first_attempt(
     };
     for range in ranges {
         match read_headers(context, range.clone(), deadline).await {
-            Ok(headers) => history.lock().record_search(&range, &headers),
+            Ok(mut headers) => {
+                headers.extend(head.filter(|head| range.contains(&head.sequence)));
+                history.lock().record_search(&range, &headers);
+            }
             // A state that cannot be read yet delays no block that is provably new.
             Err(_) if is_blob_denied(context, content.0, deadline).await? => return Ok(None),
             Err(error) => return Err(error.into()),

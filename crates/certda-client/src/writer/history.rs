@@ -201,6 +201,10 @@ impl PostHistory {
             .then_some(FirstAttempt::Possible { sequence })
     }
 
+    pub fn is_unsearched(&self, sequence: u64) -> bool {
+        (self.foreign_ranges.iter()).any(|range| range.contains(&sequence))
+    }
+
     /// The foreign states that must still be read. `None` if they are too many.
     pub fn list_unsearched_ranges(&self) -> Option<Vec<Range<u64>>> {
         let counts = self.foreign_ranges.iter().map(|own| own.end - own.start);
@@ -209,7 +213,7 @@ impl PostHistory {
         .then(|| self.foreign_ranges.clone())
     }
 
-    /// `headers` are the unexpired ones in `range`.
+    /// `headers` are the known ones in `range`.
     pub fn record_search(&mut self, range: &Range<u64>, headers: &[StateHeader]) {
         self.foreign_ranges.retain(|own| own != range);
         (self.foreign_states).extend(headers.iter().map(|own| (own.sequence, get_content(own))));

@@ -8,7 +8,7 @@ use super::context::Context;
 use super::error::WriteError;
 use super::first_attempt::find_first_attempt;
 use super::history::{FirstAttempt, PostHistory};
-use certda_core::{BlobId, Certificate, EncodedBlob, StateRoot, Timestamp, Verified};
+use certda_core::{BlobId, Certificate, EncodedBlob, StateHeader, StateRoot, Timestamp, Verified};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -46,8 +46,7 @@ pub(super) struct Preparation {
     pub call_index: u64,
     pub post: Post,
     pub sequence: Option<u64>,
-    /// Follows the head.
-    pub next_sequence: u64,
+    pub head: Option<StateHeader>,
     pub deadline: Instant,
 }
 
@@ -68,8 +67,7 @@ impl Preparation {
                 .may_be_retry(self.call_index, state_root)
         {
             let call = (self.call_index, (source.get_blob_id().await?, state_root));
-            let search =
-                find_first_attempt(context, &self.history, call, self.next_sequence, deadline);
+            let search = find_first_attempt(context, &self.history, call, self.head, deadline);
             if let Some(first_attempt) = search.await? {
                 return Ok(Prepared::Repeated(first_attempt));
             }

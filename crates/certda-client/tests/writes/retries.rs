@@ -366,3 +366,24 @@ async fn an_equal_new_state_does_not_resolve_a_skipped_retry() {
         assert_eq!(get_header(post_block(&writer, 1).await).sequence, 4);
     }
 }
+
+/// With 1,030 states, the writer does not search them.
+#[tokio::test(start_paused = true)]
+async fn a_call_that_equals_an_expired_head_needs_a_sequence() {
+    for state_count in [3, 1030] {
+        let cluster = Cluster::with_parameters(certda_core::Parameters {
+            retention: Some(Duration::from_secs(600)),
+            ..Default::default()
+        });
+        let writer = cluster.open_writer();
+        for sequence in 0..state_count {
+            let block = create_block((sequence + 1 == state_count).into());
+            get_header(writer.post_block(block, ROOT, Some(sequence)).await);
+        }
+        writer.flush().await;
+        sleep(Duration::from_secs(3600)).await;
+        ALL.for_each(|index| cluster.get_validator(index).fragments.clear());
+        let result = post_block(&cluster.open_writer(), 1).await;
+        assert_sequence_required(result, state_count - 1, state_count);
+    }
+}
