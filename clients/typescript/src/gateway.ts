@@ -23,6 +23,7 @@ import {
 import { GatewayError, VerificationError } from "./errors.js";
 import { bytesToHex, normalizeHash } from "./hex.js";
 import type { Network } from "./network.js";
+import { PostedRoots } from "./posted-roots.js";
 import type { ProvenRange } from "./range-proof.js";
 import {
   ResponseVerifier,
@@ -49,7 +50,8 @@ export type GatewayOptions = TransportOptions & VerifierOptions;
 export interface WriteOptions {
   /**
    * Add the state only after one with this root, or at sequence 0. Otherwise the call fails with
-   * `wrong_predecessor`.
+   * `wrong_predecessor`. For 64 sequences after `synchronizeApp`, the default is the root of this
+   * client's post of the previous sequence, or of the head that `synchronizeApp` found.
    */
   previousStateRoot?: string | undefined;
 }
@@ -85,6 +87,7 @@ export interface App {
 export class GatewayClient {
   readonly #transport: Transport;
   readonly #verifier: ResponseVerifier;
+  readonly #postedRoots = new PostedRoots();
 
   constructor(options: GatewayOptions) {
     this.#transport = new Transport(options);
@@ -121,8 +124,10 @@ export class GatewayClient {
     options: WriteOptions = {},
   ): Promise<StateCertificate> {
     const root = normalizeHash("stateRoot", stateRoot);
-    const path = `${buildAppPath(appId)}/blocks/${parseSequence("sequence", sequence)}?state_root=${root}${formatPrecondition("&", options)}`;
-    const { body, blobId } = await this.#uploadBlob(path, appId, bytes);
+    const path = `${buildAppPath(appId)}/blocks/${parseSequence("sequence", sequence)}?state_root=${root}`;
+    const { body, blobId } = await this.#sendState(appId, sequence, root, options, (precondition) =>
+      this.#uploadBlob(precondition ? `${path}&${precondition}` : path, appId, bytes),
+    );
     const certificate = await this.#verifyState(extractCertificate(body), appId, sequence);
     checkField("state root", certificate.subject.stateRoot, root);
     checkField("blob id", certificate.subject.blobId, blobId);
@@ -143,8 +148,10 @@ export class GatewayClient {
       blob_certificate: bytesToHex(parseBytes("blob.bytes", blob.bytes)),
       state_root: root,
     });
-    const path = `${buildAppPath(appId)}/states/${parseSequence("sequence", sequence)}${formatPrecondition("?", options)}`;
-    const { body } = await this.#sendRequest(path, { content: json });
+    const path = `${buildAppPath(appId)}/states/${parseSequence("sequence", sequence)}`;
+    const { body } = await this.#sendState(appId, sequence, root, options, (precondition) =>
+      this.#sendRequest(precondition ? `${path}?${precondition}` : path, { content: json }),
+    );
     const certificate = await this.#verifyState(extractCertificate(body), appId, sequence);
     checkField("state root", certificate.subject.stateRoot, root);
     checkField("blob id", certificate.subject.blobId, blobId);
@@ -159,11 +166,19 @@ export class GatewayClient {
     const { body } = await this.#sendRequest(`${buildAppPath(appId)}/synchronize`, {
       method: "POST",
     });
-    const nextSequence = parseJsonObject(body).next_sequence;
+    const { next_sequence: nextSequence, previous_state_root: headRoot } = parseJsonObject(body);
     if (typeof nextSequence !== "number" || !Number.isSafeInteger(nextSequence)) {
       throw new VerificationError("malformed", "the response has no next sequence");
     }
-    return BigInt(nextSequence);
+    if (
+      headRoot !== undefined &&
+      !(typeof headRoot === "string" && /^[0-9a-f]{64}$/.test(headRoot))
+    ) {
+      throw new VerificationError("malformed", "the response's previous_state_root is no hash");
+    }
+    const sequence = BigInt(nextSequence);
+    this.#postedRoots.recordSynchronization(normalizeHash("appId", appId), sequence, headRoot);
+    return sequence;
   }
 
   /**
@@ -379,6 +394,30 @@ export class GatewayClient {
   }
 
   /** Encodes after the response, so that a refusal costs no time, and from a copy that cannot change. */
+  /** `send` gets the query parameter of the precondition, or an empty string. */
+  async #sendState<T>(
+    appId: string,
+    sequence: number | bigint,
+    stateRoot: string,
+    options: WriteOptions,
+    send: (precondition: string) => Promise<T>,
+  ): Promise<T> {
+    checkObject("options", options);
+    const key = [normalizeHash("appId", appId), parseSequence("sequence", sequence)] as const;
+    const previousRoot =
+      options.previousStateRoot === undefined
+        ? this.#postedRoots.findPreviousRoot(...key)
+        : normalizeHash("previousStateRoot", options.previousStateRoot);
+    const removeRoot = this.#postedRoots.recordPost(...key, stateRoot);
+    try {
+      return await send(previousRoot === undefined ? "" : `previous_state_root=${previousRoot}`);
+    } catch (error) {
+      // The caller continues from the other block, whose root it must pass.
+      if (error instanceof GatewayError && error.reason === "conflict") removeRoot();
+      throw error;
+    }
+  }
+
   async #uploadBlob(path: string, appId: string, bytes: Bytes) {
     const content = parseBytes("bytes", bytes).slice();
     const { body } = await this.#sendRequest(path, { content });
@@ -434,13 +473,6 @@ function parseReadOptions(options: ReadOptions): ReadOptions {
 function ignoreNotFound(error: unknown): undefined {
   if (!(error instanceof GatewayError && error.reason === "not_found")) throw error;
   return undefined;
-}
-
-function formatPrecondition(separator: string, options: WriteOptions): string {
-  checkObject("options", options);
-  const { previousStateRoot } = options;
-  if (previousStateRoot === undefined) return "";
-  return `${separator}previous_state_root=${normalizeHash("previousStateRoot", previousStateRoot)}`;
 }
 
 function buildAppPath(appId: string): string {

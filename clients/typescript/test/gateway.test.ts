@@ -65,6 +65,21 @@ test("continues a chain through another gateway", async () => {
   const second = await post(otherClient, await otherClient.synchronizeApp(sharedApp));
   verifyStateLink(first, second);
   assert.deepEqual((await post(client, 1n)).subject, second.subject);
+
+  // After a restart, the client supplies the roots of its own posts, and no other client's.
+  const postRoot = (writer: GatewayClient, sequence: bigint, byte: string, options = {}) =>
+    writer.postBlock(sharedApp, sequence, new Uint8Array(1), createRoot(byte), options);
+  const stoppedClient = new GatewayClient({ url, network });
+  assert.equal(await client.synchronizeApp(sharedApp), 2n);
+  await Promise.all([postRoot(client, 2n, "02"), postRoot(client, 3n, "03")]);
+  const missingRoot = { status: 428, reason: "precondition_required", isRetryable: false };
+  await assert.rejects(postRoot(stoppedClient, 4n, "aa"), missingRoot);
+  await postRoot(stoppedClient, 4n, "aa", { previousStateRoot: createRoot("03") });
+  await Promise.all([
+    assert.rejects(postRoot(client, 4n, "04"), { reason: "conflict" }),
+    assert.rejects(postRoot(client, 5n, "05"), { reason: "wrong_predecessor" }),
+  ]);
+  await assert.rejects(postRoot(client, 5n, "05"), missingRoot);
 });
 
 test("lists the apps in pages, with their heads and usage", async () => {

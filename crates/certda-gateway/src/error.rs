@@ -27,6 +27,7 @@ pub enum Reason {
     SequenceBlocked,
     Expired,
     PreconditionFailed,
+    PreconditionRequired,
     BodyTooLarge,
     RangeNotSatisfiable,
     InvalidEncoding,
@@ -72,6 +73,7 @@ impl Reason {
             }
             Self::Expired => StatusCode::GONE,
             Self::PreconditionFailed => StatusCode::PRECONDITION_FAILED,
+            Self::PreconditionRequired => StatusCode::PRECONDITION_REQUIRED,
             Self::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::RangeNotSatisfiable => StatusCode::RANGE_NOT_SATISFIABLE,
             Self::InvalidEncoding => StatusCode::UNPROCESSABLE_ENTITY,
@@ -204,6 +206,9 @@ impl From<WriteError> for ApiError {
             WriteError::Revoked => Reason::Revoked.with_message(error),
             WriteError::Conflict { .. } => Reason::Conflict.with_message(error),
             WriteError::WrongPredecessor { .. } => Reason::WrongPredecessor.with_message(error),
+            WriteError::PreviousStateRootRequired { .. } => {
+                Reason::PreconditionRequired.with_message(error)
+            }
             WriteError::SequenceGap { next_sequence, .. } => Self {
                 next_sequence: Some(next_sequence),
                 ..Reason::SequenceGap.with_message(error)

@@ -163,15 +163,21 @@ impl App {
                     retry_call(measurements, || call_gateway(create_request())).await
                 };
                 if !has_two_calls {
-                    return put(format!("blocks/{sequence}?state_root={root}"), block)
-                        .await
-                        .map(drop);
+                    return put(
+                        format!("blocks/{sequence}?state_root={root}&previous_state_root={root}"),
+                        block,
+                    )
+                    .await
+                    .map(drop);
                 }
                 let blob = put("blobs".to_owned(), block).await?;
                 let state = serde_json::json!({"blob_certificate": blob["certificate"], "state_root": root.to_string()});
-                put(format!("states/{sequence}"), state.to_string().into())
-                    .await
-                    .map(drop)
+                put(
+                    format!("states/{sequence}?previous_state_root={root}"),
+                    state.to_string().into(),
+                )
+                .await
+                .map(drop)
             }
         }
     }

@@ -6,13 +6,14 @@ use super::driver::Driver;
 use super::error::WriteError;
 use super::expected_posts::ExpectedPosts;
 use super::history::{PostHistory, get_content};
+use super::precondition::SYNCHRONIZATION_DELAY;
 use super::restoration::{read_final_state, restore_blob};
 use super::retrieval::BlobOffer;
 use certda_core::{Certificate, Subject, Verified};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 pub(super) struct CallQueue {
     context: Arc<Context>,
@@ -61,13 +62,21 @@ impl CallQueue {
         })
     }
 
-    pub async fn synchronize_chain(self: &Arc<Self>, deadline: Instant) -> Result<u64, WriteError> {
-        let (_guard, answer) = self.send_call(CallKind::Synchronize, None, deadline);
-        let next_sequence = answer.await?.sequence;
+    pub async fn synchronize_chain(
+        self: &Arc<Self>,
+        guards_requests: bool,
+    ) -> Result<Answer, WriteError> {
+        sleep(SYNCHRONIZATION_DELAY).await;
+        let (kind, deadline) = (
+            CallKind::Synchronize { guards_requests },
+            self.context.compute_deadline(),
+        );
+        let (_guard, answer) = self.send_call(kind, None, deadline);
+        let answer = answer.await?;
         let state = self.state.lock();
-        (self.history.lock()).record_report(state.next_index, next_sequence);
+        (self.history.lock()).record_report(state.next_index, answer.sequence);
         drop(state);
-        Ok(next_sequence)
+        Ok(answer)
     }
 
     pub async fn wait_for_turn(
@@ -154,7 +163,7 @@ impl CallQueue {
         }
         state.new_calls.push(Call {
             index,
-            needs_view: matches!(kind, CallKind::Synchronize),
+            needs_view: matches!(kind, CallKind::Synchronize { .. }),
             kind,
             requested_sequence: sequence,
             sequence,

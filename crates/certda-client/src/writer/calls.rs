@@ -50,14 +50,14 @@ pub(super) struct Post {
 
 pub(super) enum CallKind {
     Post(Post),
-    Synchronize,
+    Synchronize { guards_requests: bool },
     WaitForTurn,
 }
 
 pub(super) struct Answer {
     /// The call's sequence, which is final, or the next one for `synchronize`.
     pub sequence: u64,
-    /// Of that sequence, if the chain has it.
+    /// Of that sequence, if the chain has it. For `synchronize`, the head.
     pub certificate: Option<Verified<Certificate>>,
     /// The writer collected its votes while the call waited.
     pub is_new: bool,
@@ -110,6 +110,18 @@ impl Calls {
         self.0
             .iter()
             .find(|call| call.sequence.is_none_or(|own| own == end_sequence))
+    }
+
+    /// Whether a server's `synchronize` is waiting.
+    pub fn has_guarding_call(&self) -> bool {
+        (self.0.iter()).any(|call| {
+            matches!(
+                call.kind,
+                CallKind::Synchronize {
+                    guards_requests: true
+                }
+            )
+        })
     }
 
     /// Follows the index of every waiting call.

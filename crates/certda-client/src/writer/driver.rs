@@ -10,13 +10,14 @@ use super::context::Context;
 use super::error::{CONTENDED_REASON_CODE, Interruption, WriteError};
 use super::exchange::Fragments;
 use super::expected_posts::ExpectedPosts;
+use super::guarded_sequences::GuardedSequences;
 use super::history::{FirstAttempt, PostHistory};
 use super::precondition::PreconditionChecker;
 use super::preparation::{BlobStorage, Block, Preparation, Prepared};
 use super::rounds::RoundSchedule;
 use super::takeover::{collect_promises, send_mark, store_candidate};
 use crate::ReadError;
-use certda_core::{Epoch, Timestamp};
+use certda_core::{Epoch, Timestamp, WriterRound};
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -157,14 +158,14 @@ impl Driver {
             }))
         });
         while let Some(call) = self.find_call_with_empty_window()
-            && matches!(call.kind, CallKind::Synchronize)
+            && matches!(call.kind, CallKind::Synchronize { .. })
             && !self.lacks_view(call)
         {
             let (index, sequence) = (call.index, self.chain.next_sequence());
             let answer = || {
                 Ok(Answer {
                     sequence,
-                    certificate: None,
+                    certificate: self.chain.head().cloned(),
                     is_new: false,
                 })
             };
@@ -200,9 +201,18 @@ impl Driver {
     }
 
     fn lacks_view(&self, call: &Call) -> bool {
+        let (guarded, next_sequence) = (self.rounds.guarded_sequences, self.chain.next_sequence());
         let end_index = match call.kind {
+            // Earlier calls have added states since the takeover.
+            CallKind::Synchronize {
+                guards_requests: true,
+            } if guarded.limit_to_window(next_sequence)
+                != guarded.add_synchronization(next_sequence) =>
+            {
+                return true;
+            }
             // Only a new mark preempts the posts that have reached other writers.
-            CallKind::Synchronize => self.round_index,
+            CallKind::Synchronize { .. } => self.round_index,
             _ => self.view_index,
         };
         call.needs_view && call.index >= end_index
@@ -252,7 +262,7 @@ impl Driver {
         self.reset_chain();
         let context = self.context.clone();
         let is_for_synchronize =
-            (self.calls.0.iter()).any(|call| matches!(call.kind, CallKind::Synchronize));
+            (self.calls.0.iter()).any(|call| matches!(call.kind, CallKind::Synchronize { .. }));
         let round = self.rounds.sign_next_round(&context, is_for_synchronize);
         self.chain.begin_takeover(round);
         self.round_index = self.calls.get_end_index();
@@ -261,6 +271,21 @@ impl Driver {
         self.round_epoch = context.client.network.epoch();
         let (head, events) = (self.chain.head().cloned(), self.create_event_sender());
         self.start_step(async move { collect_promises(&context, round, head, events).await });
+    }
+
+    /// Returns whether the current round names other sequences, so that it must not be marked.
+    fn update_guarded_sequences(
+        &mut self,
+        next_sequence: u64,
+        marked_round: Option<WriterRound>,
+    ) -> bool {
+        let marked = marked_round.as_ref().map(GuardedSequences::from_round);
+        let mut expected = marked.unwrap_or_default().limit_to_window(next_sequence);
+        if self.calls.has_guarding_call() {
+            expected = expected.add_synchronization(next_sequence);
+        }
+        let current = std::mem::replace(&mut self.rounds.guarded_sequences, expected);
+        current.limit_to_window(next_sequence) != expected
     }
 
     fn create_event_sender(&mut self) -> mpsc::Sender<Event> {
@@ -329,6 +354,9 @@ impl Driver {
                     next_sequence,
                     marked_round,
                 } => {
+                    if self.update_guarded_sequences(next_sequence, marked_round) {
+                        return self.begin_takeover();
+                    }
                     let foreign_round = marked_round.filter(|own| !self.rounds.is_own_round(own));
                     (self.preconditions).record_takeover_end(&context, foreign_round);
                     self.cancel_steps();
@@ -476,7 +504,11 @@ impl Driver {
             && (self.chain.is_marked() || (self.chain.accepts_blocks() && call.sequence.is_some()))
         {
             let index = call.index;
-            match (self.preconditions).check_post(&post.precondition, &self.chain) {
+            match (self.preconditions).check_post(
+                &post.precondition,
+                &self.chain,
+                self.rounds.guarded_sequences,
+            ) {
                 Ok(true) => {}
                 Ok(false) => return,
                 Err(error) => return self.calls.fail_call(index, &error),

@@ -102,6 +102,16 @@ pub enum WriteError {
         /// The `previous_state_root` of the post.
         expected: StateRoot,
     },
+    /// Only a post from [`Writer::begin_request`](crate::Writer::begin_request) gets this.
+    #[error(
+        "sequence {sequence} needs previous_state_root, the state root of the block that this one was \
+         built on: the app has been synchronized within the last 64 sequences, and a request from \
+         before that may still be in transit"
+    )]
+    PreviousStateRootRequired {
+        /// The sequence of the post.
+        sequence: u64,
+    },
     /// An earlier sequence has not been posted.
     #[error("sequence {sequence} is ahead of the next sequence, {next_sequence}")]
     SequenceGap {

@@ -24,6 +24,7 @@ mod expected_posts;
 mod fast_quorum_wait;
 mod first_attempt;
 mod flush;
+mod guarded_sequences;
 mod history;
 mod legacy_log;
 mod mark_times;
@@ -170,10 +171,16 @@ impl Writer {
     /// It waits 1 s before the client's timeout starts. That ends the posts which reached other
     /// writers just before the call, on any clocks. Synchronize many apps concurrently.
     pub async fn synchronize(&self) -> Result<u64, WriteError> {
-        tokio::time::sleep(precondition::SYNCHRONIZATION_DELAY).await;
-        self.queue
-            .synchronize_chain(self.context.compute_deadline())
-            .await
+        Ok(self.queue.synchronize_chain(false).await?.sequence)
+    }
+
+    /// [`Self::synchronize`] for a server, whose clients' earlier requests may still be in transit.
+    /// Returns the head, if the chain has a state.
+    ///
+    /// On every writer of the app, a post from [`Self::begin_request`] then needs a
+    /// `previous_state_root` at the 63 sequences after the next one.
+    pub async fn synchronize_requests(&self) -> Result<Option<Verified<Certificate>>, WriteError> {
+        Ok(self.queue.synchronize_chain(true).await?.certificate)
     }
 
     /// The last 1,024 headers that an earlier key left unfinished and this writer has finished, by
@@ -252,10 +259,16 @@ impl Writer {
             .await
     }
 
-    /// Starts a post that may get a precondition. A server calls it when a request arrives, since the
-    /// post gets [`WriteError::Preempted`] if another writer takes over from then on.
+    /// Starts a post that may get a precondition. It gets [`WriteError::Preempted`] if another writer
+    /// takes over from then on.
     pub fn begin_post(&self, sequence: u64) -> StatePost {
         self.create_post(Some(sequence))
+    }
+
+    /// [`Self::begin_post`] for a server, which calls it when a request arrives. After
+    /// [`Self::synchronize_requests`], the post may get [`WriteError::PreviousStateRootRequired`].
+    pub fn begin_request(&self, sequence: u64) -> StatePost {
+        self.begin_post(sequence).mark_as_request()
     }
 
     fn create_post(&self, sequence: Option<u64>) -> StatePost {

@@ -4,6 +4,7 @@
 use super::chain::Chain;
 use super::context::Context;
 use super::error::WriteError;
+use super::guarded_sequences::GuardedSequences;
 use certda_core::{StateRoot, WriterRound};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -16,6 +17,8 @@ pub(super) const SYNCHRONIZATION_DELAY: Duration = Duration::from_secs(1);
 pub(super) struct Precondition {
     pub arrived_at: Instant,
     pub previous_state_root: Option<StateRoot>,
+    /// It comes from a server's client, and may have been in transit for any time.
+    pub is_request: bool,
 }
 
 /// What the writer's takeovers have shown of other writers.
@@ -45,13 +48,27 @@ impl PreconditionChecker {
 
     /// Whether a post may follow the last header of `chain` now. `Ok(false)` while that header has
     /// another state root and no certificate, since a later writer may still drop it.
-    pub fn check_post(&self, post: &Precondition, chain: &Chain) -> Result<bool, WriteError> {
+    pub fn check_post(
+        &self,
+        post: &Precondition,
+        chain: &Chain,
+        guarded: GuardedSequences,
+    ) -> Result<bool, WriteError> {
+        // After the own mark, an earlier attempt is dropped, and a retry in a new process finds a mark
+        // whose age validators know.
+        let fail_once_marked = |error| {
+            if chain.is_marked() {
+                Err(error)
+            } else {
+                Ok(false)
+            }
+        };
         if Some(post.arrived_at) < self.preempted_before {
-            // After the own mark, a retry in a new process finds a mark whose age validators know.
-            return match chain.is_marked() {
-                true => Err(WriteError::Preempted),
-                false => Ok(false),
-            };
+            return fail_once_marked(WriteError::Preempted);
+        }
+        let sequence = chain.end_sequence();
+        if post.is_request && post.previous_state_root.is_none() && guarded.contains(sequence) {
+            return fail_once_marked(WriteError::PreviousStateRootRequired { sequence });
         }
         match chain.get_last_header().zip(post.previous_state_root) {
             Some((previous, expected)) if previous.state_root != expected => {

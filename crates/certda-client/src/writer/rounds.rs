@@ -2,6 +2,7 @@
 
 use super::collector::FIRST_BACKOFF;
 use super::context::Context;
+use super::guarded_sequences::GuardedSequences;
 use certda_core::WriterRound;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -14,13 +15,15 @@ const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 /// Whether a `synchronize` has taken `round`.
 pub(super) fn is_synchronization(round: &WriterRound) -> bool {
-    round.nonce.0 != 0
+    round.nonce.0 & 1 != 0
 }
 
 pub(super) struct RoundSchedule {
     /// Identifies this writer in all of its rounds.
     nonce: [u8; 16],
     min_number: u64,
+    /// Those of the latest round, or of the next one while the chain has none.
+    pub guarded_sequences: GuardedSequences,
     /// The interruptions since this writer's last block.
     failure_count: u32,
     earliest_time: Instant,
@@ -35,6 +38,7 @@ impl RoundSchedule {
         Self {
             nonce: std::array::from_fn(|index| seed[index]),
             min_number: 0,
+            guarded_sequences: GuardedSequences::default(),
             failure_count: 0,
             earliest_time: Instant::now(),
             accepted_at: None,
@@ -52,7 +56,8 @@ impl RoundSchedule {
         let lead = context.get_max_clock_difference() * is_for_synchronize.into();
         let number = self.min_number.max((now + lead).0);
         self.min_number = number.saturating_add(1);
-        let nonce = (is_for_synchronize.into(), self.nonce);
+        let bits = self.guarded_sequences.encode_nonce_bits() | u64::from(is_for_synchronize);
+        let nonce = (bits, self.nonce);
         WriterRound::sign(&context.key, context.network_id(), number, nonce)
     }
 
@@ -81,6 +86,7 @@ impl RoundSchedule {
         is_contended: bool,
     ) {
         self.min_number = self.min_number.max(round.number.saturating_add(1));
+        self.guarded_sequences = GuardedSequences::from_round(round);
         // Otherwise a writer that posts without a pause would end every other writer's takeover.
         let handover = HANDOVER_ROUND_TRIP_COUNT * context.observations.lock().quorum_latency;
         let is_recent = self

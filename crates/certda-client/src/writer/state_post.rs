@@ -25,6 +25,7 @@ impl StatePost {
         let precondition = Precondition {
             arrived_at: Instant::now(),
             previous_state_root: None,
+            is_request: false,
         };
         Self {
             context,
@@ -32,6 +33,11 @@ impl StatePost {
             sequence,
             precondition,
         }
+    }
+
+    pub(super) fn mark_as_request(mut self) -> Self {
+        self.precondition.is_request = true;
+        self
     }
 
     /// The post adds its state only at sequence 0, or after a state with `previous_state_root`.

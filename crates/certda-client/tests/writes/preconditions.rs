@@ -490,3 +490,84 @@ async fn delayed_posts_with_preconditions_never_follow_another_block() {
         }
     }
 }
+
+async fn post_request(
+    writer: &Writer,
+    sequence: u64,
+    previous_root: Option<StateRoot>,
+) -> WriteResult {
+    (writer.begin_request(sequence))
+        .with_previous_state_root(previous_root)
+        .post_block(create_block(0), ROOT)
+        .await
+}
+
+/// Each request reaches a new writer, so every takeover must pass the sequences on.
+#[tokio::test(start_paused = true)]
+async fn requests_need_a_root_for_one_window_after_a_synchronize_on_any_writer() {
+    let cluster = Cluster::new();
+    start_writer_with_one_state(&cluster).await;
+    let head = cluster.open_writer().synchronize_requests().await.unwrap();
+    assert_eq!(get_header(Ok(head.unwrap())).sequence, 0);
+    for sequence in 1..=65 {
+        sleep(Duration::from_secs(1)).await;
+        let writer = cluster.open_writer();
+        if (2..65).contains(&sequence) {
+            assert_matches!(
+                post_request(&writer, sequence, None).await,
+                Err(WriteError::PreviousStateRootRequired { sequence: own }) if own == sequence
+            );
+            get_header(post_request(&writer, sequence, Some(ROOT)).await);
+        }
+        assert_eq!(
+            get_header(post_request(&writer, sequence, None).await).sequence,
+            sequence
+        );
+        writer.flush().await;
+    }
+}
+
+/// A request for sequence 2 may precede the first `synchronize`, and so block 1.
+#[tokio::test(start_paused = true)]
+async fn a_later_synchronize_keeps_the_sequences_of_an_earlier_one() {
+    for is_for_server in [true, false] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster).await;
+        writer.synchronize_requests().await.unwrap();
+        get_header(post_request(&writer, 1, None).await);
+        match is_for_server {
+            true => drop(cluster.open_writer().synchronize_requests().await.unwrap()),
+            false => assert_eq!(cluster.open_writer().synchronize().await.unwrap(), 2),
+        }
+        let result = post_request(&writer, 2, None).await;
+        assert_matches!(result, Err(WriteError::PreviousStateRootRequired { .. }));
+        get_header(writer.post_block(create_block(2), ROOT, Some(2)).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_synchronize_guards_the_window_after_the_posts_that_precede_it() {
+    let cluster = Cluster::new();
+    let writer = cluster.open_writer();
+    let post = async {
+        sleep(SYNCHRONIZE_DELAY - ROUND_TRIP / 2).await;
+        post_request(&writer, 0, None).await
+    };
+    let (result, head) = join(post, writer.synchronize_requests()).await;
+    assert_eq!(get_header(result), get_header(Ok(head.unwrap().unwrap())));
+    for sequence in 1..64 {
+        get_header(post_request(&writer, sequence, Some(ROOT)).await);
+    }
+    let result = post_request(&writer, 64, None).await;
+    assert_matches!(result, Err(WriteError::PreviousStateRootRequired { .. }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_operators_synchronize_refuses_no_request() {
+    let cluster = Cluster::new();
+    cluster.open_writer().synchronize().await.unwrap();
+    let writer = cluster.open_writer();
+    for sequence in 0..3 {
+        get_header(post_request(&writer, sequence, None).await);
+    }
+}

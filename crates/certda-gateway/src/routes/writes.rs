@@ -81,14 +81,15 @@ pub struct BlockQuery {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct PreconditionQuery {
-    /// Add the state only after one with this root, or at sequence 0: 32 bytes of hex.
+    /// Add the state only after one with this root, or at sequence 0: 32 bytes of hex. Required for
+    /// the 63 sequences after the `next_sequence` of a `synchronize`.
     #[param(value_type = Option<String>)]
     previous_state_root: Option<StateRoot>,
 }
 
 impl PreconditionQuery {
     fn begin_post(&self, app: &HeldApp, sequence: u64) -> StatePost {
-        (app.writer.begin_post(sequence)).with_previous_state_root(self.previous_state_root)
+        (app.writer.begin_request(sequence)).with_previous_state_root(self.previous_state_root)
     }
 }
 
@@ -101,6 +102,7 @@ impl PreconditionQuery {
     responses(
         (status = 200, body = StateCertificate, description = "A quorum has stored the state."),
         (status = 409, body = ErrorBody, description = "`conflict`, `wrong_predecessor`, `sequence_gap` or `sequence_blocked`."),
+        (status = 428, body = ErrorBody, description = "`precondition_required`: add `previous_state_root`."),
         WriteFailures
     ),
     security((), ("token" = []), ("token_as_password" = []))
@@ -156,6 +158,7 @@ struct StateBody {
     responses(
         (status = 200, body = StateCertificate, description = "A quorum has stored the state."),
         (status = 409, body = ErrorBody, description = "`conflict`, `wrong_predecessor`, `sequence_gap` or `sequence_blocked`."),
+        (status = 428, body = ErrorBody, description = "`precondition_required`: add `previous_state_root`."),
         WriteFailures
     ),
     security((), ("token" = []), ("token_as_password" = []))
@@ -226,6 +229,10 @@ fn parse_state_body(
 pub struct Synchronization {
     /// The first sequence without a state.
     next_sequence: u64,
+    /// The root of the state before `next_sequence`. Omitted if that is 0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    previous_state_root: Option<StateRoot>,
     /// Of the states that an earlier key left unfinished, and that this gateway has finished. Omitted if empty.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     inherited_sequences: Vec<u64>,
@@ -234,6 +241,7 @@ pub struct Synchronization {
 /// Finishes or drops an app's pending writes, and returns its next sequence
 ///
 /// For an app that has restarted. It preempts the block and state requests that have reached any gateway.
+/// The 63 sequences after `next_sequence` then need `previous_state_root`.
 #[utoipa::path(
     post, path = "/v1/apps/{app_id}/synchronize", tag = "writes", params(AppPath),
     responses(
@@ -250,10 +258,12 @@ pub async fn synchronize_app(
 ) -> Result<Json<Synchronization>, ApiError> {
     let app = context.authorize_write(app_id, &headers)?;
     app.preemption.preempt_writes().await;
-    let next_sequence = app.writer.synchronize().await?;
+    let head = app.writer.synchronize_requests().await?;
+    let header = head.as_ref().and_then(|head| head.subject.state_header());
     let inherited = app.writer.list_inherited_headers();
     Ok(Json(Synchronization {
-        next_sequence,
+        next_sequence: header.map_or(0, |header| header.sequence.saturating_add(1)),
+        previous_state_root: header.map(|header| header.state_root),
         inherited_sequences: inherited.iter().map(|header| header.sequence).collect(),
     }))
 }

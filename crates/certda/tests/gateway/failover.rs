@@ -134,6 +134,18 @@ async fn with_a_fast_quorum_of_three_a_block_needs_no_confirmed_intent() {
     expect_json(gateway.put_block(0, "block")).await;
 }
 
+fn put_with_previous_root(
+    gateway: &TestGateway,
+    sequence: u64,
+    body: &str,
+) -> reqwest::RequestBuilder {
+    let path = format!(
+        "{}&previous_state_root={STATE_ROOT}",
+        build_block_path(sequence)
+    );
+    gateway.put(&path, body)
+}
+
 /// An app stops while it uploads block 0 to `old_gateway`, where its block 1 waits. After its restart
 /// it uses `new_gateway`. Returns the next sequence once the old requests have ended.
 async fn restart_app_during_upload(old_gateway: &TestGateway, new_gateway: &TestGateway) -> Value {
@@ -147,7 +159,9 @@ async fn restart_app_during_upload(old_gateway: &TestGateway, new_gateway: &Test
     let body = json!({"blob_certificate": blob["certificate"], "state_root": STATE_ROOT});
     let body = body.to_string();
     let headers = headers.replace(": 1\r", &format!(": {}\r", body.len()));
-    let mut state = (old_gateway.begin_request("PUT", "/v1/apps/{app}/states/1", &headers)).await;
+    // The new block 0 has this root too, so only a preemption keeps the state from following it.
+    let path = format!("/v1/apps/{{app}}/states/1?previous_state_root={STATE_ROOT}");
+    let mut state = (old_gateway.begin_request("PUT", &path, &headers)).await;
     state.read_u8().await.unwrap();
     state.write_all(body.as_bytes()).await.unwrap();
 
@@ -166,7 +180,7 @@ async fn synchronize_drops_the_writes_that_wait_on_its_gateway() {
     let network = TestNetwork::start();
     let gateway = network.start_gateway(LONG_TIMEOUTS).await;
     assert_eq!(restart_app_during_upload(&gateway, &gateway).await, 1);
-    expect_json(gateway.put_block(1, "new 1")).await;
+    expect_json(put_with_previous_root(&gateway, 1, "new 1")).await;
 }
 
 #[tokio::test]
@@ -176,7 +190,7 @@ async fn synchronize_drops_the_writes_that_wait_on_another_gateway() {
     let new_gateway = network.start_gateway(LONG_TIMEOUTS).await;
     let next_sequence = restart_app_during_upload(&old_gateway, &new_gateway).await;
     assert_eq!(next_sequence, 1);
-    expect_json(old_gateway.put_block(1, "new 1")).await;
+    expect_json(put_with_previous_root(&old_gateway, 1, "new 1")).await;
 }
 
 #[tokio::test]
@@ -222,4 +236,24 @@ async fn a_delayed_request_with_a_precondition_follows_no_other_state() {
     expect_json(put_state(STATE_ROOT, &body)).await;
     body["previous_state_root"] = json!(other_root);
     expect_error(put_state(STATE_ROOT, &body), 400, "invalid_request").await;
+}
+
+/// To a gateway, each request after the `synchronize` may have been sent before it, and delayed.
+#[tokio::test]
+async fn a_request_in_transit_follows_no_block_of_a_synchronized_app() {
+    let network = TestNetwork::start();
+    let gateways = start_pair(&network).await;
+    expect_json(gateways[0].put_block(0, "first")).await;
+    let synchronization = expect_json(gateways[1].synchronize_app()).await;
+    assert_eq!(synchronization["previous_state_root"], STATE_ROOT);
+    expect_json(gateways[1].put_block(1, "new 1")).await;
+    let blob = expect_json(gateways[1].put("/v1/apps/{app}/blobs", "old 2")).await;
+    let body = json!({"blob_certificate": blob["certificate"], "state_root": STATE_ROOT});
+    for gateway in gateways.iter().rev() {
+        expect_error(gateway.put_block(2, "old 2"), 428, "precondition_required").await;
+        let request = gateway.put("/v1/apps/{app}/states/2", body.to_string());
+        expect_error(request, 428, "precondition_required").await;
+        expect_json(gateway.put_block(1, "new 1")).await;
+    }
+    expect_json(put_with_previous_root(&gateways[0], 2, "new 2")).await;
 }
