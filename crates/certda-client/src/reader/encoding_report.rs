@@ -4,8 +4,8 @@ use super::retry::{Attempt, MAX_BACKOFF};
 use super::{ReadError, Reader};
 use crate::failures::{NO_RESPONSE, describe_call_error, format_failures};
 use certda_core::{
-    BlobId, Certificate, FragmentIndex, InvalidEncodingProof, List, Request, Response, Subject,
-    ValidatorIndex, Verified,
+    BlobId, Certificate, Epoch, FragmentIndex, InvalidEncodingProof, List, Request, Response,
+    Subject, ValidatorIndex, Verified,
 };
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::time::Duration;
@@ -16,6 +16,7 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 impl Reader {
     /// Returns a certificate that the blob of `proof` is an invalid encoding, for a verifier that
     /// cannot check `proof` itself, such as a contract. The blob must be certified and not expired.
+    /// The certificate is of the current epoch, since a contract may have ceased to accept an earlier one.
     ///
     /// The validators find the proof again, so nothing is uploaded. They go on after the timeout,
     /// which gives [`ReadError::Unavailable`]: call this again.
@@ -26,7 +27,8 @@ impl Reader {
         &self,
         proof: &Verified<InvalidEncodingProof>,
     ) -> Result<Verified<Certificate>, ReadError> {
-        let network = &self.client.network.get_latest();
+        let deadline = Attempt::new(self.client.timeout, RESPONSE_TIMEOUT).deadline;
+        let network = &self.update_network().await?;
         let header = &proof.fragments.first().ok_or(ReadError::NotFound)?.header;
         let blob_id = network.codec().compute_blob_id(header);
         // The holders of the first `f + 1` fragments take reports.
@@ -42,9 +44,10 @@ impl Reader {
         statuses.sort();
 
         let mut reports: FuturesUnordered<_> = (statuses.iter_mut())
-            .map(|(validator, status)| self.report_until_certified(*validator, blob_id, status))
+            .map(|(validator, status)| {
+                self.report_until_certified(*validator, blob_id, network.epoch(), status)
+            })
             .collect();
-        let deadline = Attempt::new(self.client.timeout, RESPONSE_TIMEOUT).deadline;
         while let Ok(Some(result)) = timeout_at(deadline, reports.next()).await {
             if let Some(certificate) = result {
                 return Ok(certificate);
@@ -64,6 +67,7 @@ impl Reader {
         &self,
         validator: ValidatorIndex,
         blob_id: BlobId,
+        min_epoch: Epoch,
         status: &mut String,
     ) -> Option<Verified<Certificate>> {
         let request = Request::ReportInvalidEncoding { blob_id };
@@ -78,9 +82,17 @@ impl Reader {
                         return None;
                     };
                     let certificate = certificates.pop().filter(is_verdict)?;
-                    // The caller's proof confirms the verdict, whatever its epoch (H8).
-                    let verify = self.run_compute_job(|network| certificate.verify(network));
-                    return verify.await.ok();
+                    if certificate.epoch < min_epoch {
+                        format!(
+                            "its certificate is of the ended epoch {}",
+                            certificate.epoch
+                        )
+                    } else {
+                        match self.verify_certificate(certificate).await {
+                            Ok(result) => return result.ok(),
+                            Err(error) => error.to_string(),
+                        }
+                    }
                 }
                 Ok(Err(error)) => describe_call_error(&error),
                 Err(_) => NO_RESPONSE.to_owned(),

@@ -79,21 +79,16 @@ impl PendingReports {
 }
 
 impl Validator {
-    /// Returns the certificate of the blob's proof if it is stored, and otherwise schedules a check.
+    /// Returns the certificate of the blob's proof if that is of the current epoch, and otherwise
+    /// schedules a check. A contract may no longer accept an earlier epoch's.
     pub(crate) async fn accept_encoding_report(
         self: &Arc<Self>,
         source: ConnectionOwner,
         blob_id: BlobId,
     ) -> Result<Response, Refusal> {
-        // A later promise on the blob outdates that certificate for repair, but not as a verdict.
-        let read_verdict = move |store: &Store| {
-            let key = store.get_blob_status(blob_id)?.invalid_encoding;
-            Ok(key
-                .map(|key| store.read_certificate(&key))
-                .transpose()?
-                .flatten())
-        };
-        if let Some(certificate) = self.run_on_store(JobClass::Read, read_verdict).await? {
+        let verdict = self.read_verdict(blob_id).await?;
+        let proof_blob_id = verdict.as_ref().map(|own| own.subject.stored_blob_id());
+        if let Some(certificate) = verdict.filter(|own| own.epoch >= self.network.epoch()) {
             return Ok(Response::Certificates(List(vec![certificate])));
         }
         let thresholds = self.network.thresholds();
@@ -107,7 +102,10 @@ impl Validator {
                 ),
             });
         }
-        let size = self.estimate_certified_size(blob_id).await?;
+        let size = match (self.estimate_certified_size(blob_id).await, proof_blob_id) {
+            (Err(_), Some(proof_blob_id)) => self.estimate_certified_size(proof_blob_id).await,
+            (result, _) => result,
+        }?;
         let pending = &self.repair.encoding_reports.select_queue(source).pending;
         if !self.is_proof_queued(blob_id) && pending.lock().insert_report(source, blob_id)? {
             let delay = CERTIFICATION_LATENCY + self.estimate_proof_transfer(size);
@@ -137,15 +135,22 @@ impl Validator {
     }
 
     async fn check_reported_blob(self: &Arc<Self>, blob_id: BlobId, size: u64) {
-        let is_unproven = matches!(self.find_obligation(blob_id).await, Ok((_, None)));
-        if !is_unproven || self.is_proof_queued(blob_id) {
+        let Ok(verdict) = self.read_verdict(blob_id).await else {
+            return;
+        };
+        let (epoch, proven_epoch) = (self.network.epoch(), verdict.map(|own| own.epoch));
+        if proven_epoch >= Some(epoch) || self.is_proof_queued(blob_id) {
             return;
         }
         let duration_ms = size.max(MIN_CHECK_BYTES) * 1000 / CHECK_BYTES_PER_SECOND;
         let next_check_at = Instant::now() + Duration::from_millis(duration_ms);
         // After a failed read, or if the queue is full, the client reports the blob again.
-        if let Some(proof) = self.find_encoding_proof(blob_id, size).await {
-            self.enqueue_proof(self.index, proof).await;
+        let proof = match proven_epoch {
+            Some(_) => self.retrieve_proof(blob_id).await,
+            None => self.find_encoding_proof(blob_id, size).await,
+        };
+        if let Some(proof) = proof {
+            (self.enqueue_proof_from_epoch(self.index, proof, epoch)).await;
         }
         sleep_until(next_check_at).await;
     }

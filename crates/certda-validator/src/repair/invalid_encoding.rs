@@ -13,6 +13,7 @@ use certda_core::{
     Refusal, Request, Response, Subject, ValidatorIndex, Verified, VoteAggregator,
 };
 use certda_net::{CallError, JobClass};
+use certda_store::Store;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -90,14 +91,22 @@ impl Validator {
         if !self.network.is_old_epoch(Epoch::FIRST) {
             return None;
         }
-        let key = self
-            .read_blob_status(blob_id)
-            .await
-            .ok()?
-            .invalid_encoding?;
-        let read = self.run_on_store(JobClass::Read, move |store| store.read_certificate(&key));
-        let old = (read.await.ok()?).filter(|stored| self.network.is_old_epoch(stored.epoch));
+        let stored = self.read_verdict(blob_id).await.ok()?;
+        let old = stored.filter(|stored| self.network.is_old_epoch(stored.epoch));
         old.map(Verified::new_unchecked)
+    }
+
+    /// The latest stored certificate that the blob is an invalid encoding, even if a later promise
+    /// on the blob has outdated it for repair.
+    pub(super) async fn read_verdict(
+        &self,
+        blob_id: BlobId,
+    ) -> Result<Option<Certificate>, Refusal> {
+        let read = move |store: &Store| match store.get_blob_status(blob_id)?.invalid_encoding {
+            Some(key) => store.read_certificate(&key),
+            None => Ok(None),
+        };
+        self.run_on_store(JobClass::Read, read).await
     }
 
     /// Returns the proof that renews `certificate`, if the app has posted the blob again.
@@ -116,6 +125,14 @@ impl Validator {
         if !is_outdated {
             return None;
         }
+        self.retrieve_proof(blob_id).await
+    }
+
+    /// Reads the proof from its own blob, or builds it from the fragments of `blob_id`.
+    pub(super) async fn retrieve_proof(
+        &self,
+        blob_id: BlobId,
+    ) -> Option<Verified<InvalidEncodingProof>> {
         let _guard = self.repair.coding_lock.lock().await;
         match self.reader.get_blob(blob_id).await {
             Err(ReadError::InvalidEncoding { proof, .. }) => Some(*proof),
@@ -130,11 +147,21 @@ impl Validator {
         requester: ValidatorIndex,
         proof: Verified<InvalidEncodingProof>,
     ) -> Option<oneshot::Receiver<()>> {
+        (self.enqueue_proof_from_epoch(requester, proof, Epoch::FIRST)).await
+    }
+
+    /// Like [`Self::enqueue_proof`], but no certificate of an epoch before `min_epoch` suffices.
+    pub(super) async fn enqueue_proof_from_epoch(
+        self: &Arc<Self>,
+        requester: ValidatorIndex,
+        proof: Verified<InvalidEncodingProof>,
+        min_epoch: Epoch,
+    ) -> Option<oneshot::Receiver<()>> {
         let header = proof.fragments.first()?.header;
         let blob_id = self.network.codec().compute_blob_id(&header);
         let entry = QueuedProof {
             size: header.size,
-            is_certified: self.has_uncovered_certificate(blob_id).await.ok()?,
+            is_certified: (self.has_uncovered_certificate(blob_id, min_epoch).await).ok()?,
         };
         if !self.repair.proof_queue.try_insert(blob_id, entry) {
             return None;
@@ -143,7 +170,7 @@ impl Validator {
         self.environment.spawn(async move {
             let queue = &validator.repair.proof_queue;
             let guard = validator.lock_proposals(blob_id, header.size).await;
-            let result = validator.certify_proof(blob_id, header, proof).await;
+            let result = (validator.certify_proof(blob_id, header, proof, min_epoch)).await;
             *queue.served.lock() = None;
             queue.entries.lock().remove(&blob_id);
             drop(guard);
@@ -181,12 +208,21 @@ impl Validator {
         let _ = self.call_peer(requester, &request).await;
     }
 
-    /// Whether the blob has an unexpired certificate that is later than that of any proof. Every
-    /// honest validator then learns of the blob, and so votes in the end.
-    async fn has_uncovered_certificate(&self, blob_id: BlobId) -> Result<bool, Refusal> {
+    /// Whether the blob has an unexpired certificate that is later than that of any proof from
+    /// `min_epoch` on. Every honest validator then learns of the blob, and so votes in the end.
+    async fn has_uncovered_certificate(
+        &self,
+        blob_id: BlobId,
+        min_epoch: Epoch,
+    ) -> Result<bool, Refusal> {
         let status = self.read_blob_status(blob_id).await?;
         let certified = (status.certified).filter(|since| !self.is_expired(*since));
-        Ok(certified > status.invalid_encoding.map(|key| key.timestamp))
+        let mut proven_at = status.invalid_encoding.map(|key| key.timestamp);
+        if min_epoch > Epoch::FIRST {
+            let verdict = self.read_verdict(blob_id).await?;
+            proven_at = proven_at.filter(|_| verdict.is_some_and(|own| own.epoch >= min_epoch));
+        }
+        Ok(certified > proven_at)
     }
 
     /// How long it takes to send a proof about a blob of `size` bytes to all validators.
@@ -232,8 +268,11 @@ impl Validator {
         blob_id: BlobId,
         header: BlobHeader,
         proof: Verified<InvalidEncodingProof>,
+        min_epoch: Epoch,
     ) -> Result<Certificate, Refusal> {
-        if let (_, Some(certificate)) = self.find_obligation(blob_id).await? {
+        if let (_, Some(certificate)) = self.find_obligation(blob_id).await?
+            && certificate.epoch >= min_epoch
+        {
             return Ok(certificate);
         }
         self.open_missing_account(header.app_id).await?;
@@ -252,7 +291,7 @@ impl Validator {
         let deadline = Instant::now() + UNCERTIFIED_TIMEOUT + upload_duration;
         let mut interval = MIN_ROUND_INTERVAL;
         loop {
-            let outcome = self.run_voting_round(header, subject).await?;
+            let outcome = self.run_voting_round(header, subject, min_epoch).await?;
             let is_unclaimed = matches!(outcome, RoundOutcome::Unclaimed);
             (self.completion.unclaimed_proofs).record_round(blob_id, is_unclaimed);
             if let RoundOutcome::Certified(certificate) = outcome {
@@ -265,7 +304,7 @@ impl Validator {
             if (is_unclaimed
                 || Instant::now() >= deadline
                 || self.repair.proof_queue.contains_certified_blob())
-                && !self.has_uncovered_certificate(blob_id).await?
+                && !self.has_uncovered_certificate(blob_id, min_epoch).await?
             {
                 return Err(Refusal::Overloaded);
             }
@@ -280,11 +319,13 @@ impl Validator {
         &self,
         header: BlobHeader,
         subject: Subject,
+        min_epoch: Epoch,
     ) -> Result<RoundOutcome, Refusal> {
         let (obligation, _) = self.find_obligation(subject.blob_id()).await?;
         let is_adequate = |certificate: &Certificate| {
             matches!(certificate.subject, Subject::InvalidEncoding { blob_id, .. } if blob_id == subject.blob_id())
                 && Some(certificate.timestamp) >= obligation
+                && certificate.epoch >= min_epoch
         };
         let timestamp = self.select_proof_timestamp(subject.blob_id()).await?;
         let request = &Request::ProposeInvalidEncoding {

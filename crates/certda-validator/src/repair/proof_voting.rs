@@ -87,12 +87,15 @@ impl Validator {
         let (obligation, certificate) = self.find_obligation(blob_id).await?;
         // The proposer may not accept an old certificate (H1).
         let certificate = certificate.filter(|stored| !self.network.is_old_epoch(stored.epoch));
-        if obligation.is_none() || certificate.is_some() {
-            let proven_at = certificate.as_ref().map(|proof| proof.timestamp);
-            if !self.admit_proof(proposer, header, proven_at).await? {
-                let certificate = certificate.ok_or(Refusal::MissingFragment { blob_id })?;
-                return Ok(Response::Certificates(List(vec![certificate])));
-            }
+        // A contract stops accepting an ended epoch, so each epoch certifies the proof once more.
+        let proven_at = (certificate.as_ref())
+            .filter(|stored| stored.epoch >= self.network.epoch())
+            .map(|stored| stored.timestamp);
+        if (obligation.is_none() || proven_at.is_some())
+            && !self.admit_proof(proposer, header, proven_at).await?
+        {
+            let certificate = certificate.ok_or(Refusal::MissingFragment { blob_id })?;
+            return Ok(Response::Certificates(List(vec![certificate])));
         }
         self.open_missing_account(header.app_id).await?;
         let subject = Subject::InvalidEncoding {

@@ -1,9 +1,10 @@
 //! A client has an invalid encoding certified, and false reports have a bounded cost.
 
+use super::epoch_changes::{change_epoch, start_epoch_network};
 use super::scripted_responses::script_responses;
 use super::*;
 use certda_client::Client;
-use certda_core::{Certificate, FragmentIndex, Refusal, Subject};
+use certda_core::{Certificate, Epoch, FragmentIndex, Refusal, Subject};
 use certda_net::CallError;
 
 const MAX_FAULTY: u16 = (VALIDATOR_COUNT - 1) / 3;
@@ -18,7 +19,7 @@ async fn certify_blob(app: &ScriptedApp, size: usize, is_valid: bool) -> Certifi
 }
 
 async fn certify_draft(app: &ScriptedApp, draft: &Draft) -> Certificate {
-    let validators = Vec::from_iter((0..VALIDATOR_COUNT).map(ValidatorIndex));
+    let validators = Vec::from_iter(app.world.scenario.thresholds.validator_indexes());
     let certificate = app.propose_blob(draft, &validators).await.unwrap();
     app.submit_certificate(&certificate, &validators).await;
     certificate
@@ -47,6 +48,10 @@ async fn measure_certification(world: &Arc<World>, blob_id: BlobId) -> Duration 
 }
 
 async fn measure_certification_with(client: Client, blob_id: BlobId) -> Duration {
+    request_verdict(client, blob_id).await.1
+}
+
+async fn request_verdict(client: Client, blob_id: BlobId) -> (Certificate, Duration) {
     let reader = Reader::new(client.with_timeout(Duration::from_secs(120)));
     let Err(ReadError::InvalidEncoding { proof, .. }) = reader.get_blob(blob_id).await else {
         panic!("blob {blob_id} is not an invalid encoding");
@@ -56,7 +61,7 @@ async fn measure_certification_with(client: Client, blob_id: BlobId) -> Duration
     assert!(
         matches!(certificate.subject, Subject::InvalidEncoding { blob_id: actual, .. } if actual == blob_id)
     );
-    started_at.elapsed()
+    (certificate.into_inner(), started_at.elapsed())
 }
 
 pub(super) fn read_counter(world: &World, validator: ValidatorIndex, name: &str) -> u64 {
@@ -68,7 +73,7 @@ pub(super) fn read_counter(world: &World, validator: ValidatorIndex, name: &str)
 }
 
 fn sum_counter(world: &World, name: &str) -> u64 {
-    let validators = (0..VALIDATOR_COUNT).map(ValidatorIndex);
+    let validators = world.scenario.thresholds.validator_indexes();
     (validators.map(|validator| read_counter(world, validator, name))).sum()
 }
 
@@ -90,6 +95,41 @@ async fn a_report_to_all_validators_causes_one_decoding_and_one_proof() {
     assert!(measure_certification(&world, blob_id).await < Duration::from_millis(100));
     assert_eq!(sum_counter(&world, "invalid_encodings"), 1);
     assert_eq!(sum_counter(&world, "decoded_blobs"), 1);
+    finish_test(&world);
+}
+
+/// The first holder is a liar, and answers with the certificate of epoch 0.
+#[tokio::test(start_paused = true)]
+async fn each_epoch_certifies_a_reported_invalid_encoding_once() {
+    let world = start_epoch_network(|scenario| {
+        (scenario.byzantine).insert(TARGET, vec![ValidatorBehavior::SignForApps]);
+    })
+    .await;
+    let app = create_app(&world);
+    let blob_id = loop {
+        let blob_id = certify_blob(&app, 1000, false).await.subject.blob_id();
+        if locate_holder(&world, blob_id, 0) == TARGET {
+            break blob_id;
+        }
+    };
+    let (first, _) = request_verdict(create_client(&world), blob_id).await;
+    script_responses(&world, TARGET, move |request| {
+        matches!(request, Request::ReportInvalidEncoding { .. })
+            .then(|| Response::Certificates(List(vec![first.clone()])))
+    });
+    let mut certified_count = sum_counter(&world, "invalid_encodings");
+    for (amendment_count, epoch) in [(1, Epoch(1)), (2, Epoch(3))] {
+        for _ in 0..amendment_count {
+            change_epoch(&world, &[]).await;
+        }
+        certified_count += 1;
+        for _ in 0..3 {
+            let (verdict, _) = request_verdict(create_client(&world), blob_id).await;
+            assert_eq!(verdict.epoch, epoch);
+            sleep(Duration::from_secs(10)).await;
+            assert_eq!(sum_counter(&world, "invalid_encodings"), certified_count);
+        }
+    }
     finish_test(&world);
 }
 
