@@ -39,3 +39,16 @@ On real processes (a debug build on one busy machine), `certda audit certify-inv
 
 The delay grows with an attacker's addresses. By calculation, 1,000 sources that name blobs of 64 MiB delay a report by 4.4 hours, and 16,384 keep it out. Uploading the proof would remove that.
 Admitted apps now have a second queue, at the same rate, so an auditor with any app's directory waits only for other apps, whose number the admin decides. The effect of a report flood on the latency of writes was not measured.
+
+## Why anonymous reports stay delayable
+
+An upload of the proof was examined again, and not built. It does not remove the delay, and no other rule for anonymous senders does. The premises:
+
+1. Telling a true report from a false one takes the whole blob. A short witness need not exist, since the app can put its wrong fragments on the f faulty validators, which withhold them.
+2. A validator gives a bounded rate to such checks, or they would displace writes.
+3. An attacker can run N senders that behave exactly as the auditor does until the check ends. A false upload is the k true fragments of a valid blob.
+
+No order of service can then prefer the auditor, which waits for N / 2 checks on average. A price for each report only sets the attacker's cost. With uploads that is, by calculation, 4 MiB/s for each of the f + 1 holders, or 1.1 Gbit/s at 100 validators: one rented server.
+In return, anonymous connections would need frames of 64 MiB and memory for them. A proof of work favors the attacker more, by the ratio of a GPU to a core. Remembering valid blobs fails on a long history, as above.
+
+So the auditor needs an identity whose number is bounded, and an app's grant is one. The manual's procedure now includes `--app-dir`, which `check-pending` used to ignore.

@@ -59,17 +59,17 @@ The table above is from before amendments. With them, in epoch 1:
   of 2,600 gas, up to 86,000 on every certificate. Both figures are calculated. Certificates are frequent and amendments rare.
 - **The submitter supplies the new keys uncompressed.** The contract compresses them and compares, and the addition precompile checks that they are on the curve. No square root in Fp2 is needed.
 - **The quorum is trusted for the other rules,** such as proofs of possession and key reuse. A quorum that breaks them could name its own keys anyway, and the EVM has no Ed25519.
-- **An ended epoch expires only by time,** and not when two more epochs begin, as it does for validators (H5). Two quick amendments would otherwise take a challenge's certificates away during its period.
+- **An ended epoch expires only by time,** and not when two more epochs begin, as it does for validators (H5). Two quick amendments would otherwise take a challenge's certificates away during its period. The settlement contract [now applies the validators' rule](bugs/old-keys-settle-a-root.md) to everything else.
 - **A challenge needs certificates of unexpired epochs.** Accepting any epoch there would let leaked, retired keys stop an honest app for good. That leaves three ways for an app to outwait a challenge:
 
   | The app | Is stopped by |
   |---|---|
   | Submits a state just before its epoch expires | `submitState` requires the epoch until the deadline, and the constructor a period within the grace period |
-  | Has an invalid blob proven in an early epoch, and uses it as a block later | By reading the validator's code: a later promise on the blob needs a later certificate of its proof |
+  | Has an invalid blob proven in an early epoch, and uses it as a block later | [A renewal in each epoch](bugs/verdict-of-an-expired-epoch.md). The first answer, that a later promise on the blob renews it, was read from the code and was wrong |
   | Keeps an invalid block pending until the certificate of its proof has expired. Validators return the stored one, and sign no new one | `recordInvalidEncoding`, which the auditor calls in time. `challengeAncestor` then links the block to a current state |
 
-- **Not solved: an amendment that exceeds one transaction** stops the verifier in its epoch. The protocol allows 16,384 kept grants, which is 512 KiB at 120,000 gas for each KiB.
-  The contract reads none of them, so the submitter could supply BLAKE3 chaining values in place of those chunks. That was not built: 300 apps need 10 KiB.
+- **An amendment that exceeded one transaction** stopped the verifier in its epoch. The protocol allows 16,384 kept grants, which is 512 KiB at 120,000 gas for each KiB.
+  The contract reads none of them, so the submitter could supply BLAKE3 chaining values in place of those chunks. That was [built later](bugs/large-amendment-stops-the-verifier.md).
 
 ## What failed
 

@@ -62,18 +62,18 @@ contract CertdaVerifier is ICertdaVerifier {
         bytes calldata voteKeys
     ) external {
         Blake3.reserveScratch();
-        Amendment memory amendment = Amendments.readAmendment(encoded, validatorCount);
-        Epoch storage previous = epochs[latestEpoch];
-        require(amendment.epoch == latestEpoch + 1, WrongEpoch(latestEpoch));
-        require(amendment.previousHash == previous.amendmentHash, WrongPreviousHash());
-        Epoch memory next;
-        next.amendmentHash = verifyCommit(encoded, amendment, signatureY);
-        next.retentionMs = amendment.retentionMs;
-        uint256[] memory seats = Amendments.readSeats(encoded, amendment, validatorCount, voteKeys);
-        next.committee = previous.committee.replaceKeys(validatorCount, seats, voteKeys);
-        // Retired keys can sign any timestamp, so only this chain's clock limits them.
-        previous.committee.expiresAt = uint64(block.timestamp) + gracePeriodSeconds;
-        startEpoch(amendment.epoch, next);
+        applyAmendment(encoded, signatureY, voteKeys, encoded[:0]);
+    }
+
+    /// @inheritdoc ICertdaVerifier
+    function submitPrunedAmendment(
+        bytes calldata encoded,
+        bytes calldata signatureY,
+        bytes calldata voteKeys,
+        bytes calldata chainingValues
+    ) external {
+        Blake3.reserveScratch();
+        applyAmendment(encoded, signatureY, voteKeys, chainingValues);
     }
 
     /// @inheritdoc ICertdaVerifier
@@ -130,6 +130,30 @@ contract CertdaVerifier is ICertdaVerifier {
     /// @notice Returns the keys in the form that `certda calldata committee` prints.
     function getVoteKeys(uint64 epoch) external view returns (bytes memory) {
         return getCommittee(epoch).readKeys(validatorCount);
+    }
+
+    function applyAmendment(
+        bytes calldata encoded,
+        bytes calldata signatureY,
+        bytes calldata voteKeys,
+        bytes memory chainingValues
+    ) private {
+        Amendment memory amendment = Amendments.readAmendment(
+            encoded,
+            chainingValues,
+            validatorCount
+        );
+        Epoch storage previous = epochs[latestEpoch];
+        require(amendment.epoch == latestEpoch + 1, WrongEpoch(latestEpoch));
+        require(amendment.previousHash == previous.amendmentHash, WrongPreviousHash());
+        Epoch memory next;
+        next.amendmentHash = verifyCommit(encoded, amendment, signatureY);
+        next.retentionMs = amendment.retentionMs;
+        uint256[] memory seats = Amendments.readSeats(encoded, amendment, validatorCount, voteKeys);
+        next.committee = previous.committee.replaceKeys(validatorCount, seats, voteKeys);
+        // Retired keys can sign any timestamp, so only this chain's clock limits them.
+        previous.committee.expiresAt = uint64(block.timestamp) + gracePeriodSeconds;
+        startEpoch(amendment.epoch, next);
     }
 
     function startEpoch(uint64 epoch, Epoch memory record) private {

@@ -67,6 +67,16 @@ interface ICertdaVerifier {
         bytes calldata voteKeys
     ) external;
 
+    /// @notice Like `submitAmendment`, for an amendment whose kept grants exceed one transaction.
+    /// @param amendment Without the first chunks of its hashed message that hold only kept grants.
+    /// @param chainingValues The BLAKE3 chaining value of each of those chunks, in 32 bytes.
+    function submitPrunedAmendment(
+        bytes calldata amendment,
+        bytes calldata signatureY,
+        bytes calldata voteKeys,
+        bytes calldata chainingValues
+    ) external;
+
     /// @notice The latest epoch that this contract was given. The network may be in a later one.
     function latestEpoch() external view returns (uint64);
 

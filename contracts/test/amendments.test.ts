@@ -171,3 +171,21 @@ test("an amendment is refused with a flipped bit, a wrong length or other vote k
     assert.equal(await getVerdict(amendment, keys), "WrongVoteKeys");
   }
 });
+
+test("the timestamp of an amendment's certificate has no effect", async () => {
+  const committee = new SigningCommittee(4, 1000);
+  for (const timestampMs of [1n, 1n << 62n]) {
+    const verifier = await chain.deployVerifier(committee);
+    const [amendment, next] = committee.certifyAmendment([1], { timestampMs, retentionMs: 500 });
+    await verifier.sendCall("submitAmendment", ...amendment);
+    const expiresAt = (await chain.client.getBlock()).timestamp + BigInt(GRACE_PERIOD_SECONDS);
+    assert.deepEqual(await verifier.readValue("getEpoch", 0), [
+      committee.amendment_hash,
+      1000n,
+      expiresAt,
+    ]);
+    const expected = [next.amendment_hash, 500n, 2n ** 64n - 1n];
+    assert.deepEqual(await verifier.readValue("getEpoch", 1), expected);
+    await verifier.sendCall("submitAmendment", ...next.certifyAmendment([])[0]);
+  }
+});

@@ -71,8 +71,8 @@ test("each call of the settlement contract stays within its documented gas", asy
       ...certify(encodeBlock(2)),
       ...certify(encodeInvalidEncoding(appId, blobId)),
     ],
-    [300_000, "recordInvalidEncoding", ...certify(encodeInvalidEncoding(appId, blobId))],
     [50_000, "finalizeState", 1],
+    [300_000, "recordInvalidEncoding", ...certify(encodeInvalidEncoding(appId, blobId))],
   ] as const) {
     await chain.advanceTime(1);
     assert.ok((await measureGas(context, settlement, functionName, ...args)) <= maxGas);
@@ -97,6 +97,7 @@ for (const [name, seats, keptGrantCount, maxGas] of [
 for (const [headerCount, maxGas] of [
   [1, 500_000],
   [256, 2 ** 24],
+  [640, 2 ** 24],
 ] as const) {
   test(`a challenge through ${headerCount} headers costs at most ${maxGas}`, async (context) => {
     const settlement = await chain.deploySettlement(verifier, appId, 1);
@@ -108,3 +109,12 @@ for (const [headerCount, maxGas] of [
     assert.ok((await measureGas(context, settlement, "challengeAncestor", ...args)) <= maxGas);
   });
 }
+
+test("known_issue_an_amendment_with_new_keys_in_five_tables_exceeds_a_transaction", async () => {
+  const large = new SigningCommittee(320);
+  const contract = await chain.deployVerifier(large);
+  const submit = (seats: number[]) =>
+    contract.readValue("submitAmendment", ...large.certifyAmendment(seats)[0]);
+  await submit([0, 64, 128, 192]);
+  await assert.rejects(submit([0, 64, 128, 192, 256]));
+});

@@ -12,6 +12,7 @@ import {
   encodeChain,
   encodeInvalidEncoding,
   encodeState,
+  hashSubject,
 } from "./signing-committee.js";
 
 const PERIOD_SECONDS = 3600;
@@ -205,6 +206,7 @@ async function prepareEpochChange() {
   const [amendment, next] = committee.certifyAmendment([0]);
   return {
     settlement: await chain.deploySettlement(ownVerifier, appId, PERIOD_SECONDS),
+    verifier: ownVerifier,
     submitAmendment: () => ownVerifier.sendCall("submitAmendment", ...amendment),
     next,
   };
@@ -291,4 +293,82 @@ test("a state's block is stored for the retention of the state's own epoch", asy
     ...first.certifySubject(state),
   );
   await settlement.assertVerdict("valid", "submitState", ...next.certifySubject(state));
+});
+
+test("the keys of an epoch before the previous one can neither submit nor accuse", async () => {
+  const { settlement, verifier: ownVerifier, submitAmendment, next } = await prepareEpochChange();
+  await submitAmendment();
+  await settlement.sendCall("submitState", ...certifyState(0));
+  await ownVerifier.sendCall("submitAmendment", ...next.certifyAmendment([])[0]);
+  for (const [functionName, ...args] of [
+    ["submitState", ...certifyState(1)],
+    ["challengeState", ...buildChallenge(0)],
+    ["recordInvalidEncoding", ...certifyInvalidEncoding(0)],
+  ] as const) {
+    await settlement.assertVerdict("OldEpoch", functionName, ...args);
+  }
+  const verdict = next.certifySubject(encodeInvalidEncoding(appId, getBlobId(0)));
+  await settlement.sendCall("challengeState", ...certifyState(0), ...verdict);
+  assert.equal(await settlement.readValue("firstInvalidSequence"), 0n);
+});
+
+test("a block that is recorded as invalid is not finalized, and proves no range", async () => {
+  const settlement = await createSettlement();
+  const vector = findOpening("five_chunks");
+  const blobId: Hex = `0x${vector.blob_id}`;
+  await settlement.sendCall("submitState", ...certifyState(0, appId, blobId));
+  const verdict = committee.certifySubject(encodeInvalidEncoding(appId, blobId));
+  await settlement.sendCall("recordInvalidEncoding", ...verdict);
+  await chain.advanceTime(PERIOD_SECONDS);
+  await settlement.assertVerdict("BlockIsInvalidEncoding", "finalizeState", 0);
+  await settlement.assertVerdict(
+    "BlockIsInvalidEncoding",
+    "verifyBlockRange",
+    0,
+    `0x${vector.opening}`,
+  );
+});
+
+test("settlement continues after the retention becomes shorter than the challenge period", async () => {
+  const [certifiedAt, retentionSeconds] = [TIMESTAMP_MS / 1000n, PERIOD_SECONDS / 2];
+  const otherChain = await Chain.start("osaka", "--timestamp", String(certifiedAt));
+  const first = new SigningCommittee(4, 3000 * PERIOD_SECONDS);
+  const otherVerifier = await otherChain.deployVerifier(first);
+  const settlement = await otherChain.deploySettlement(otherVerifier, appId, PERIOD_SECONDS);
+  const [amendment, next] = first.certifyAmendment([], { retentionMs: 1000 * retentionSeconds });
+  await otherVerifier.sendCall("submitAmendment", ...amendment);
+  const state = next.certifySubject(encodeState(appId, 0, getBlobId(0), getRoot(0)));
+  await otherChain.setTime(certifiedAt + BigInt(retentionSeconds / 2 + 1));
+  await settlement.assertVerdict("BlockExpiresTooEarly", "submitState", ...state);
+  await otherChain.setTime(certifiedAt + BigInt(retentionSeconds / 2));
+  await settlement.sendCall("submitState", ...state);
+  await otherChain.advanceTime(PERIOD_SECONDS - 1);
+  await settlement.assertVerdict("ChallengePeriodRunning", "finalizeState", 0);
+  await otherChain.advanceTime(PERIOD_SECONDS);
+  await settlement.sendCall("finalizeState", 0);
+});
+
+test("an invalid ancestor is recorded in steps, and only the challenge stops a state", async () => {
+  const [latest = "0x", ...ancestors] = encodeChain(appId, 6, getBlobId);
+  const settlement = await createSettlement();
+  const listHeaders = (from: number, to: number) => concat(ancestors.slice(4 - from, 5 - to));
+  const getHash = (sequence: number) => hashSubject(listHeaders(sequence, sequence));
+  const buildStep = (from: number, to: number, invalidSequence = 0) =>
+    [
+      "recordInvalidAncestor",
+      getHash(from),
+      ...certifyInvalidEncoding(invalidSequence),
+      listHeaders(from, to),
+    ] as const;
+  await settlement.assertVerdict("WrongBlob", ...buildStep(4, 2));
+  const unlinked = [getHash(3), ...certifyInvalidEncoding(0), listHeaders(2, 0)];
+  await settlement.assertVerdict("WrongAncestor", "recordInvalidAncestor", ...unlinked);
+  await settlement.sendCall(...buildStep(2, 0));
+  // A later invalid block does not replace the record.
+  await settlement.sendCall(...buildStep(2, 1, 1));
+  await settlement.sendCall(...buildStep(4, 2));
+  assert.equal(await settlement.readValue("firstInvalidSequence"), 2n ** 64n - 1n);
+  const certificates = [...committee.certifySubject(latest), ...certifyInvalidEncoding(0)];
+  await settlement.sendCall("challengeAncestor", ...certificates, listHeaders(4, 4));
+  assert.equal(await settlement.readValue("firstInvalidSequence"), 0n);
 });

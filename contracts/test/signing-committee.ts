@@ -114,6 +114,7 @@ export class SigningCommittee implements Committee {
     {
       retentionMs = this.retention_ms,
       keptGrantCount = 0,
+      timestampMs = TIMESTAMP_MS,
       signers = listIndexes(0, this.validator_count),
     } = {},
   ): [SignedAmendment, SigningCommittee] {
@@ -148,13 +149,14 @@ export class SigningCommittee implements Committee {
         : "0x00",
       retentionMs > 0 ? concat(["0x01", encodeInteger(retentionMs, 8)]) : "0x00",
     ]);
-    const hash = hashBytes(concat([encodeString("certda/v1/amendment"), amendment]));
+    const hash = hashAmendment(amendment);
     const statement = concat([encodeInteger(TIMESTAMP_MS, 8), hash]);
     const [votes, signatureY] = this.signStatement(
       "certda/v1/commit",
       statement,
       signers,
       this.epoch,
+      timestampMs,
     );
     const voteKeys = concat(["0x", ...seats.map((seat) => encodeKey(getKey(seat)))]);
     const secretKeys = this.secretKeys.map((key, seat) =>
@@ -172,8 +174,9 @@ export class SigningCommittee implements Committee {
     statement: Hex,
     signers: number[],
     epoch: number,
+    timestampMs = TIMESTAMP_MS,
   ): [Hex, Hex] {
-    const timestamp = encodeInteger(TIMESTAMP_MS, 8);
+    const timestamp = encodeInteger(timestampMs, 8);
     const message = concat([
       encodeString(domain),
       this.network_id,
@@ -201,7 +204,11 @@ function computePublicKey(secretKey: bigint) {
   return bls12_381.G2.Point.BASE.multiplyUnsafe(secretKey);
 }
 
-function hashSubject(subject: Hex): Hex {
+export function hashAmendment(amendment: Hex): Hex {
+  return hashBytes(concat([encodeString("certda/v1/amendment"), amendment]));
+}
+
+export function hashSubject(subject: Hex): Hex {
   return hashBytes(concat([encodeString("certda/v1/subject"), subject]));
 }
 
@@ -209,7 +216,7 @@ function hashBytes(bytes: Hex): Hex {
   return bytesToHex(blake3(hexToBytes(bytes)));
 }
 
-function encodeInteger(value: number | bigint, size: number): Hex {
+export function encodeInteger(value: number | bigint, size: number): Hex {
   return bytesToHex(hexToBytes(numberToHex(value, { size })).reverse());
 }
 

@@ -2,7 +2,7 @@
 pragma solidity ^0.8.28;
 
 import { ICertdaVerifier } from "../ICertdaVerifier.sol";
-import { Blake3 } from "./Blake3.sol";
+import { Blake3, OmittedChunks } from "./Blake3.sol";
 import { Bls12381, G2_BYTES } from "./Bls12381.sol";
 import { Borsh } from "./Borsh.sol";
 
@@ -17,6 +17,8 @@ struct Amendment {
     uint256 seatChangeCount;
     /// The length of the encoding, without its certificate.
     uint256 length;
+    /// The part of the kept grants that the encoding lacks.
+    OmittedChunks omitted;
 }
 
 /// @notice Parses the certified amendments of docs/formats.md. It checks no signature, and leaves
@@ -29,9 +31,13 @@ library Amendments {
     uint256 private constant VOTE_KEY_OFFSET = 34;
     /// The attempt, the amendment's hash and the timestamp.
     uint256 private constant COMMIT_BYTES = 48;
+    /// What precedes the encoding in the hashed message.
+    uint256 private constant DOMAIN_BYTES = 23;
 
+    /// `chainingValues` replace the first chunks of the hashed message that hold only kept grants.
     function readAmendment(
         bytes calldata input,
+        bytes memory chainingValues,
         uint256 validatorCount
     ) internal pure returns (Amendment memory amendment) {
         amendment.epoch = input.readInteger(0, 2);
@@ -45,7 +51,12 @@ library Amendments {
         amendment.seatChangesStart = end + 4;
         end += 4 + SEAT_CHANGE_BYTES * amendment.seatChangeCount;
         // The admin change: a key, a signature and a list of hashes.
-        if (readOptionTag(input, end++)) end += 100 + 32 * uint256(input.readInteger(end + 96, 4));
+        uint256 keptGrantBytes = 0;
+        if (readOptionTag(input, end++)) {
+            keptGrantBytes = 32 * uint256(input.readInteger(end + 96, 4));
+            end += 100;
+        }
+        end = skipKeptGrants(amendment.omitted, chainingValues, end, keptGrantBytes);
         if (readOptionTag(input, end++)) {
             amendment.retentionMs = input.readInteger(end, 8);
             end += 8;
@@ -64,7 +75,7 @@ library Amendments {
         votes = input[amendment.length + COMMIT_BYTES:];
         uint64 signingEpoch = votes.readInteger(2, 2);
         require(signingEpoch + 1 == amendment.epoch, ICertdaVerifier.WrongSigningEpoch());
-        hash = hashAmendment(input[:amendment.length]);
+        hash = hashAmendment(input[:amendment.length], amendment.omitted);
         require(commit.readBytes(8, 32) == hash, ICertdaVerifier.WrongHash());
         bytes8 encodedEpoch = Borsh.encodeU64(signingEpoch);
         message = bytes.concat(hex"10000000", "certda/v1/commit", networkId, encodedEpoch, commit);
@@ -92,8 +103,38 @@ library Amendments {
         }
     }
 
-    function hashAmendment(bytes calldata encoded) private pure returns (bytes32) {
-        return Blake3.hashLongMessage(bytes.concat(hex"13000000", "certda/v1/amendment", encoded));
+    /// Fills `omitted`, and returns the offset after the kept grants. No field that the verifier reads
+    /// is in an omitted chunk, so the hash binds each of them.
+    function skipKeptGrants(
+        OmittedChunks memory omitted,
+        bytes memory chainingValues,
+        uint256 start,
+        uint256 length
+    ) private pure returns (uint256) {
+        unchecked {
+            omitted.firstIndex =
+                (DOMAIN_BYTES + start + Blake3.CHUNK_BYTES - 1) / Blake3.CHUNK_BYTES;
+            omitted.chainingValues = chainingValues;
+            uint256 omittedBytes = Blake3.CHUNK_BYTES * (chainingValues.length / 32);
+            uint256 omittedEnd = Blake3.CHUNK_BYTES * omitted.firstIndex + omittedBytes;
+            require(chainingValues.length % 32 == 0, ICertdaVerifier.Malformed());
+            require(
+                omittedBytes == 0 || omittedEnd <= DOMAIN_BYTES + start + length,
+                ICertdaVerifier.Malformed()
+            );
+            return start + length - omittedBytes;
+        }
+    }
+
+    function hashAmendment(
+        bytes calldata encoded,
+        OmittedChunks memory omitted
+    ) private pure returns (bytes32) {
+        return
+            Blake3.hashLongMessage(
+                bytes.concat(hex"13000000", "certda/v1/amendment", encoded),
+                omitted
+            );
     }
 
     function readOptionTag(bytes calldata input, uint256 offset) private pure returns (bool) {

@@ -3,6 +3,13 @@ pragma solidity ^0.8.28;
 
 import { SCRATCH_END, SCRATCH_START, compressBlock, swapBytes } from "./Blake3Compression.sol";
 
+/// @notice Consecutive whole chunks that a message lacks. It has a later chunk.
+struct OmittedChunks {
+    uint256 firstIndex;
+    /// 32 bytes for each chunk.
+    bytes chainingValues;
+}
+
 /// @notice The nodes of a BLAKE3 tree. Call `reserveScratch` first, once in each external call.
 library Blake3 {
     uint256 internal constant CHUNK_BYTES = 1024;
@@ -34,9 +41,15 @@ library Blake3 {
         return hashChunk(IV, message, 0, ROOT);
     }
 
-    /// The unkeyed hash of any number of chunks.
-    function hashLongMessage(bytes memory message) internal pure returns (bytes32) {
-        return hashSubtree(message, 0, message.length, ROOT);
+    /// The unkeyed hash of any number of chunks: those of `message`, with `omitted` among them.
+    function hashLongMessage(
+        bytes memory message,
+        OmittedChunks memory omitted
+    ) internal pure returns (bytes32) {
+        unchecked {
+            uint256 length = message.length + (CHUNK_BYTES / 32) * omitted.chainingValues.length;
+            return hashSubtree(message, omitted, 0, length, ROOT);
+        }
     }
 
     /// The chaining value of `chunk`, or its hash. `flags` may have `KEYED_HASH` and `ROOT`.
@@ -91,21 +104,30 @@ library Blake3 {
 
     function hashSubtree(
         bytes memory message,
+        OmittedChunks memory omitted,
         uint256 start,
         uint256 end,
         uint256 rootFlag
     ) private pure returns (bytes32) {
         unchecked {
             if (end - start <= CHUNK_BYTES) {
-                bytes memory chunk = new bytes(end - start);
+                uint256 index = start / CHUNK_BYTES;
+                if (index >= omitted.firstIndex) {
+                    bytes memory values = omitted.chainingValues;
+                    uint256 offset = 32 * (index - omitted.firstIndex);
+                    if (offset < values.length) return loadWord(values, offset);
+                    start -= (CHUNK_BYTES / 32) * values.length;
+                }
+                bytes memory chunk = new bytes(end - CHUNK_BYTES * index);
                 assembly {
                     mcopy(add(chunk, 32), add(add(message, 32), start), mload(chunk))
                 }
-                return hashChunk(IV, chunk, start / CHUNK_BYTES, rootFlag);
+                return hashChunk(IV, chunk, index, rootFlag);
             }
             uint256 middle = start + computeLeftWidth(end - start, CHUNK_BYTES);
-            bytes32 left = hashSubtree(message, start, middle, 0);
-            return compressPair(IV, left, hashSubtree(message, middle, end, 0), PARENT | rootFlag);
+            bytes32 left = hashSubtree(message, omitted, start, middle, 0);
+            bytes32 right = hashSubtree(message, omitted, middle, end, 0);
+            return compressPair(IV, left, right, PARENT | rootFlag);
         }
     }
 

@@ -1,17 +1,18 @@
 //! The headers that may be in an app's chain although no reader can get their certificates.
 
+use super::claims::{Claim, ClaimVerifier};
 use super::poll::Poll;
 use super::retry::retry_read;
 use super::{ReadError, Reader};
-use certda_core::{AppId, Request, Response, StateHeader};
+use certda_core::{AppId, AppState, Request, Response, StateHeader, ValidatorIndex};
 use std::collections::BTreeMap;
 
 impl Reader {
-    /// The headers that more than `f` validators have locked, ascending by sequence. While all correct
-    /// validators answer, that includes every header above their heads with a hidden certificate.
+    /// Every locked header that may have a hidden certificate, ascending by sequence. A header is
+    /// omitted only if the answers prove that it has none, or that a quorum's heads have reached it.
     ///
     /// Unlike [`AppView::pending`](super::AppView::pending), it waits for more than a quorum, and
-    /// liars can neither add a header nor displace one.
+    /// liars cannot displace a header. They can add only one that the app has signed.
     pub async fn list_pending_headers(&self, app_id: AppId) -> Result<Vec<StateHeader>, ReadError> {
         let thresholds = self.client.network.thresholds();
         let list_headers = |attempt| async move {
@@ -26,19 +27,44 @@ impl Reader {
                 if let Response::States(states) = answer.response
                     && states.is_app_state_current
                 {
-                    answers.insert(answer.validator, states.app_state.locks);
+                    answers.insert(answer.validator, states.app_state);
                 }
             }
             if answers.len() < thresholds.quorum() || poll.has_epoch_ended() {
                 return Err(poll.describe_missing_quorum(answers.len()));
             }
-            let mut holder_counts = BTreeMap::<StateHeader, usize>::new();
-            for lock in answers.values().flat_map(|locks| locks.iter()) {
-                *holder_counts.entry(*lock.header()).or_default() += usize::from(lock.is_binding());
-            }
-            holder_counts.retain(|_, count| *count > thresholds.max_faulty());
-            Ok(holder_counts.into_keys().collect())
+            let verifier = self.create_verifier();
+            let select = move |_: &_| select_possible_headers(verifier, app_id, &answers);
+            Ok(self.run_compute_job(select).await)
         };
         retry_read(self.client.timeout, list_headers).await
     }
+}
+
+/// A certificate has `k` correct signers, and each keeps its lock until its head reaches the header.
+/// Any of them may be among the validators that `answers` lacks.
+fn select_possible_headers(
+    mut verifier: ClaimVerifier,
+    app_id: AppId,
+    answers: &BTreeMap<ValidatorIndex, AppState>,
+) -> Vec<StateHeader> {
+    let thresholds = verifier.network().thresholds();
+    let mut groups = BTreeMap::<StateHeader, BTreeMap<_, _>>::new();
+    for (validator, state) in answers {
+        for lock in state.locks.iter().filter(|lock| lock.is_binding()) {
+            let group = groups.entry(*lock.header()).or_default();
+            group.insert(*validator, &lock.proposal);
+        }
+    }
+    groups.retain(|header, group| {
+        let (ahead, behind): (Vec<_>, Vec<_>) =
+            (answers.iter()).partition(|(_, state)| state.next_sequence() > header.sequence);
+        let deniers = behind.iter().filter(|(own, _)| !group.contains_key(own));
+        let possible_signer_count = thresholds.validator_count() - deniers.count();
+        let proposals: Vec<Claim<_>> = Vec::from_iter(group.clone());
+        ahead.len() < thresholds.quorum()
+            && possible_signer_count >= thresholds.data_fragment_count()
+            && verifier.find_valid_proposal(app_id, &proposals).is_some()
+    });
+    groups.into_keys().collect()
 }

@@ -6,14 +6,21 @@ use crate::input::read_unverified_artifact;
 use crate::options::GlobalOptions;
 use crate::output::{print_result, write_standard_output};
 use anyhow::Result;
+use blake3::CHUNK_LEN;
+use blake3::hazmat::HasherExt;
 use certda_core::{
-    Artifact, BlsPublicKey, BlsSignature, Certificate, Committee, Epoch, Network, RangeProof,
-    Subject, encode,
+    Amendment, Artifact, BlsPublicKey, BlsSignature, Certificate, Committee, Epoch, Network,
+    RangeProof, StateHeader, Subject, encode,
 };
 use serde_json::json;
 use std::path::{Path, PathBuf};
 
 const WORD_BYTES: usize = 32;
+/// What `submitAmendment` can hash in one transaction with 100 validators. It is half of this if
+/// keys change too. Verifiers of release 0.3.0 have no other function.
+const MAX_UNPRUNED_GRANT_COUNT: usize = 3000;
+/// The headers that a contract can hash in one transaction.
+const MAX_HEADERS_PER_CALL: usize = 640;
 
 #[derive(clap::Subcommand)]
 pub enum CalldataCommand {
@@ -23,7 +30,7 @@ pub enum CalldataCommand {
         #[arg(long)]
         epoch: Option<u16>,
     },
-    /// Call the verifier's submitAmendment
+    /// Call the verifier's submitAmendment, or submitPrunedAmendment if it keeps many grants
     SubmitAmendment {
         /// The epoch that the amendment begins. The default is the latest known epoch
         #[arg(long)]
@@ -56,10 +63,14 @@ pub enum CalldataCommand {
         /// The certificate that the state's block is an invalid encoding
         invalid_encoding_certificate: PathBuf,
     },
-    /// Call the settlement contract's challengeAncestor
+    /// Call the settlement contract's challengeAncestor, or challengeState if no ancestor is needed.
+    /// A long chain takes several calls, one on each line
     ChallengeAncestor {
         /// The --output-dir of `audit check-pending`
         directory: PathBuf,
+        /// The certificate of the submitted state, which shows an epoch that the contract accepts
+        #[arg(long, value_name = "FILE")]
+        submitted: Option<PathBuf>,
     },
     /// Call the settlement contract's recordInvalidEncoding
     RecordInvalidEncoding {
@@ -79,6 +90,10 @@ pub enum CalldataCommand {
 struct Function(&'static str, u32);
 
 const SUBMIT_AMENDMENT: Function = Function("submitAmendment(bytes,bytes,bytes)", 0x359f_8328);
+const SUBMIT_PRUNED_AMENDMENT: Function = Function(
+    "submitPrunedAmendment(bytes,bytes,bytes,bytes)",
+    0xda94_ef64,
+);
 const VERIFY_CERTIFICATE: Function = Function("verifyCertificate(bytes,bytes)", 0xf2ed_22c8);
 const VERIFY_RANGE_PROOF: Function = Function("verifyRangeProof(bytes,bytes)", 0x035a_aaa2);
 const VERIFY_OPENING: Function = Function("verifyOpening(bytes32,bytes)", 0xc8e7_c8a9);
@@ -88,9 +103,15 @@ const CHALLENGE_ANCESTOR: Function = Function(
     "challengeAncestor(bytes,bytes,bytes,bytes,bytes)",
     0x292e_2c41,
 );
+const RECORD_INVALID_ANCESTOR: Function = Function(
+    "recordInvalidAncestor(bytes32,bytes,bytes,bytes)",
+    0xa046_e8ee,
+);
 const RECORD_INVALID_ENCODING: Function =
     Function("recordInvalidEncoding(bytes,bytes)", 0xf9c9_0157);
 const VERIFY_BLOCK_RANGE: Function = Function("verifyBlockRange(uint64,bytes)", 0x5a46_e8f7);
+
+type Call = (Function, Vec<Argument>);
 
 enum Argument {
     Word([u8; WORD_BYTES]),
@@ -99,14 +120,13 @@ enum Argument {
 
 pub fn run_calldata(options: &GlobalOptions, command: CalldataCommand) -> Result<()> {
     let network = &*options.read_network()?;
-    let (function, arguments) = match command {
+    let call = match command {
         CalldataCommand::Committee { epoch } => {
             return print_committee(options, network, get_committee(network, epoch)?);
         }
-        CalldataCommand::SubmitAmendment { epoch } => (
-            SUBMIT_AMENDMENT,
-            encode_amendment(get_committee(network, epoch)?)?,
-        ),
+        CalldataCommand::SubmitAmendment { epoch } => {
+            encode_amendment(get_committee(network, epoch)?)?
+        }
         CalldataCommand::VerifyCertificate { file } => {
             let certificate = read_certificate(&file, network)?;
             (VERIFY_CERTIFICATE, encode_certificate(network, certificate))
@@ -135,10 +155,15 @@ pub fn run_calldata(options: &GlobalOptions, command: CalldataCommand) -> Result
             CHALLENGE_STATE,
             encode_challenge(network, &state_certificate, &invalid_encoding_certificate)?,
         ),
-        CalldataCommand::ChallengeAncestor { directory } => (
-            CHALLENGE_ANCESTOR,
-            encode_ancestor_challenge(network, &directory)?,
-        ),
+        CalldataCommand::ChallengeAncestor {
+            directory,
+            submitted,
+        } => {
+            let calls = encode_ancestor_challenge(network, &directory, submitted.as_deref())?;
+            return calls
+                .into_iter()
+                .try_for_each(|call| print_call(options, call));
+        }
         CalldataCommand::RecordInvalidEncoding { file } => {
             let certificate = read_certificate(&file, network)?;
             if !matches!(certificate.subject, Subject::InvalidEncoding { .. }) {
@@ -159,6 +184,10 @@ pub fn run_calldata(options: &GlobalOptions, command: CalldataCommand) -> Result
             (VERIFY_BLOCK_RANGE, vec![Argument::Word(sequence), opening])
         }
     };
+    print_call(options, call)
+}
+
+fn print_call(options: &GlobalOptions, (function, arguments): Call) -> Result<()> {
     let calldata = format_hex(&encode_call(function, &arguments));
     if options.json {
         return print_result(true, &json!({"function": function.0, "calldata": calldata}));
@@ -194,18 +223,53 @@ fn print_committee(
 }
 
 /// The certified amendment that defines `committee`, its `signatureY`, and its new vote keys.
-fn encode_amendment(committee: &Committee) -> Result<Vec<Argument>> {
+fn encode_amendment(committee: &Committee) -> Result<Call> {
     let certified = committee.amendment().ok_or_else(|| {
         ExitReason::NotFound.to_error(
             "epoch 0 has no amendment; if the network is in a later epoch, run `certda network update`",
         )
     })?;
-    let changes = certified.amendment.seat_changes.iter();
-    Ok(vec![
-        Argument::Bytes(encode(certified)),
+    let (amendment, mut encoded) = (&certified.amendment, encode(certified));
+    let chaining_values = prune_kept_grants(amendment, &mut encoded);
+    let vote_keys = amendment.seat_changes.iter().map(|change| &change.vote_key);
+    let mut arguments = vec![
+        Argument::Bytes(encoded),
         encode_signature_y(&certified.certificate.signature),
-        Argument::Bytes(encode_vote_keys(changes.map(|change| &change.vote_key))?),
-    ])
+        Argument::Bytes(encode_vote_keys(vote_keys)?),
+    ];
+    if chaining_values.is_empty() {
+        return Ok((SUBMIT_AMENDMENT, arguments));
+    }
+    arguments.push(Argument::Bytes(chaining_values));
+    Ok((SUBMIT_PRUNED_AMENDMENT, arguments))
+}
+
+/// If `amendment` keeps too many grants, removes from `encoded` each chunk of the hashed message
+/// that holds only kept grants. Returns the chaining values of those chunks.
+fn prune_kept_grants(amendment: &Amendment, encoded: &mut Vec<u8>) -> Vec<u8> {
+    let grant_hashes =
+        (amendment.admin_change.as_ref()).map_or(&[][..], |own| &own.kept_grant_hashes);
+    let divisor = if amendment.seat_changes.is_empty() {
+        1
+    } else {
+        2
+    };
+    if grant_hashes.len() <= MAX_UNPRUNED_GRANT_COUNT / divisor {
+        return Vec::new();
+    }
+    // The hashed message starts with the domain.
+    let domain_bytes = encode(&"certda/v1/amendment").len();
+    let grants_end = domain_bytes + encode(amendment).len() - encode(&amendment.retention_ms).len();
+    let start = (grants_end - size_of_val(grant_hashes)).next_multiple_of(CHUNK_LEN);
+    let end = grants_end / CHUNK_LEN * CHUNK_LEN;
+    let pruned = Vec::from_iter(encoded.drain(start - domain_bytes..end - domain_bytes));
+    let chunks = (start as u64..)
+        .step_by(CHUNK_LEN)
+        .zip(pruned.chunks(CHUNK_LEN));
+    let hash_chunk = |(offset, chunk)| {
+        (blake3::Hasher::new().set_input_offset(offset).update(chunk)).finalize_non_root()
+    };
+    chunks.flat_map(hash_chunk).collect()
 }
 
 /// Encodes each key as a G2 point of EIP-2537.
@@ -260,22 +324,56 @@ fn encode_challenge(
     Ok(arguments.into_iter().flatten().collect())
 }
 
-fn encode_ancestor_challenge(network: &Network, directory: &Path) -> Result<Vec<Argument>> {
-    let evidence = PendingEvidence::read_directory(directory, network)?;
-    let challenge = evidence.find_challenge().ok_or_else(|| {
+fn encode_ancestor_challenge(
+    network: &Network,
+    directory: &Path,
+    submitted_path: Option<&Path>,
+) -> Result<Vec<Call>> {
+    let mut evidence = PendingEvidence::read_directory(directory, network)?;
+    let mut accepted_epoch = None;
+    if let Some(path) = submitted_path {
+        let submitted = crate::input::read_certificate(path, network)?;
+        get_sequence(path, &submitted)?;
+        accepted_epoch = Some(submitted.epoch);
+        evidence.insert_certificate(submitted);
+    }
+    let challenge = evidence.find_challenge(accepted_epoch).ok_or_else(|| {
         ExitReason::NotFound.to_error(format!(
-            "{} links no invalid block to a later state certificate; relay the submitted state, \
-             and run `certda audit check-pending` again",
+            "{} links no invalid block to a later state certificate; run `certda audit \
+             check-pending` again, with the submitted state as --submitted",
             directory.display()
         ))
     })?;
     let certificates = [challenge.state, challenge.invalid_encoding].into_iter();
-    let headers =
-        (challenge.headers.into_iter()).flat_map(|header| encode(&Subject::State(header)));
-    let arguments = certificates.flat_map(|own| encode_certificate(network, own.clone()));
-    Ok(arguments
-        .chain([Argument::Bytes(headers.collect())])
-        .collect())
+    let mut arguments =
+        Vec::from_iter(certificates.flat_map(|own| encode_certificate(network, own.clone())));
+    if challenge.headers.is_empty() {
+        return Ok(vec![(CHALLENGE_STATE, arguments)]);
+    }
+    let encode_headers = |headers: &[StateHeader]| {
+        Argument::Bytes(
+            headers
+                .iter()
+                .flat_map(|own| encode(&Subject::State(*own)))
+                .collect(),
+        )
+    };
+    // Each call ends with the first header of the call before it.
+    let (mut headers, mut calls) = (&challenge.headers[..], Vec::new());
+    while headers.len() > MAX_HEADERS_PER_CALL {
+        let start = headers.len() - MAX_HEADERS_PER_CALL;
+        let mut step = vec![Argument::Word(headers[start].compute_hash().0)];
+        step.extend(encode_certificate(
+            network,
+            challenge.invalid_encoding.clone(),
+        ));
+        step.push(encode_headers(&headers[start..]));
+        calls.push((RECORD_INVALID_ANCESTOR, step));
+        headers = &headers[..=start];
+    }
+    arguments.push(encode_headers(headers));
+    calls.push((CHALLENGE_ANCESTOR, arguments));
+    Ok(calls)
 }
 
 /// The certificate's file, and its `signatureY`.

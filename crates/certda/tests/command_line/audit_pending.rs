@@ -71,7 +71,8 @@ fn a_pending_invalid_block_is_challenged_once_a_descendant_is_certified() {
     // Completion first certifies the proof, and then renews the holders' promises on the blob.
     std::thread::sleep(std::time::Duration::from_secs(7));
     wait_until(|| workspace.run_command(&check).status.code() == Some(5));
-    let expected = json!({"pending_count": 2, "unread_count": 0, "invalid_encoding_count": 1, "is_challenge_ready": false});
+    // The stopped validator may have signed the rival too.
+    let expected = json!({"pending_count": 3, "unread_count": 0, "invalid_encoding_count": 1, "is_challenge_ready": false});
     assert_eq!(run_lines(&workspace, &check, 5), [expected]);
     let print_calldata = "calldata challenge-ancestor evidence";
     workspace.assert_failure(print_calldata, 4, "links no invalid block");
@@ -123,6 +124,41 @@ fn write_forged_certificate(workspace: &Workspace, name: &str, header: StateHead
     }
     let certificate = Artifact::Certificate(votes.build_certificate().unwrap().into_inner());
     workspace.write_file(name, certificate.to_bytes(network.id()));
+}
+
+#[test]
+fn a_finding_takes_precedence_over_an_unreadable_block() {
+    let workspace = Workspace::with_localnet("--apps 1 --vote-window 10m");
+    let [_, successor] = hide_invalid_block(&workspace);
+    let app_id = successor.app_id;
+    let check = format!("audit check-pending --app-id {app_id} --output-dir evidence");
+    wait_until(|| workspace.run_command(&check).status.code() == Some(5));
+    let unreadable =
+        StateHeader::new_successor(app_id, Some(&successor), BlobId::ZERO, StateRoot::ZERO);
+    write_forged_certificate(&workspace, "submitted", unreadable);
+    let summary = &run_lines(&workspace, &format!("{check} --submitted submitted"), 5)[0];
+    assert_eq!(summary["unread_count"], 1);
+    assert_eq!(summary["is_challenge_ready"], true);
+}
+
+#[test]
+fn a_submitted_state_with_an_unknown_ancestor_or_of_another_chain_fails_the_check() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    let app_id = workspace.get_app_id().parse().unwrap();
+    post_blocks(&workspace, 0..1);
+    let head = workspace.run_json(&format!("head --app-id {app_id}"));
+    let blob_id = head["blob_id"].as_str().unwrap().parse().unwrap();
+    let mut header = StateHeader::new_successor(app_id, None, BlobId::ZERO, StateRoot::ZERO);
+    for (exit_code, message) in [(6, "does not descend"), (3, "ancestor at sequence 1")] {
+        header = StateHeader::new_successor(app_id, Some(&header), blob_id, StateRoot::ZERO);
+        write_forged_certificate(&workspace, "submitted", header);
+        let check = format!(
+            "audit check-pending --app-id {app_id} --output-dir evidence-{exit_code} --submitted submitted"
+        );
+        let output = workspace.run_command(&check);
+        assert_exit_code(&output, exit_code);
+        assert!(String::from_utf8_lossy(&output.stderr).contains(message));
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! An auditor relays a state that its app has shown only to a contract. `n = 7`, so `k = 3`.
 
 use super::encoding_reports::read_counter;
+use super::scripted_responses::script_responses;
 use super::*;
 use certda_core::{Certificate, Refusal, Subject};
 use certda_net::CallError;
@@ -123,7 +124,9 @@ async fn an_invalid_block_that_stays_pending_until_its_expiry_is_linked_to_a_lat
 
     let reader = create_reader(&world);
     let headers = reader.list_pending_headers(invalid.app_id).await.unwrap();
-    assert_eq!(headers, [invalid, chain[1].header]);
+    // The silent validators may have signed the rival too.
+    let expected = BTreeSet::from([rival[0].header, invalid, chain[1].header]);
+    assert_eq!(headers, Vec::from_iter(expected));
     let Err(ReadError::InvalidEncoding { proof, .. }) = reader.get_blob(invalid.blob_id).await
     else {
         panic!("block 0 is not an invalid encoding");
@@ -139,7 +142,42 @@ async fn an_invalid_block_that_stays_pending_until_its_expiry_is_linked_to_a_lat
     let submitted = submitted.unwrap().verify(&world.network).unwrap();
     reader.relay_state(&submitted).await.unwrap();
     let state = reader.get_state(invalid.app_id, 2).await.unwrap();
-    assert!((state.subject.state_header().unwrap()).is_successor_of(Some(&headers[1])));
+    assert!((state.subject.state_header().unwrap()).is_successor_of(Some(&chain[1].header)));
+    finish_test(&world);
+}
+
+/// Of the three signers, one denies its lock and one is cut off from the auditor.
+#[tokio::test(start_paused = true)]
+async fn a_hidden_header_is_listed_although_only_one_answer_has_its_lock() {
+    let world = start_custom_network(4, &[(3, ValidatorBehavior::SignForApps)], None).await;
+    let app = create_app(&world);
+    let (app_id, liar) = (app.grant.app_id, ValidatorIndex(3));
+    let request = Request::GetStates {
+        app_id,
+        from: 0,
+        count: 0,
+    };
+    let reader = create_reader(&world);
+    let denial = reader
+        .client()
+        .transport
+        .call(liar, &request)
+        .await
+        .unwrap();
+    script_responses(&world, liar, move |own| {
+        (*own == request).then(|| denial.clone())
+    });
+    let rival = app.create_chain(None, 1, 1.0);
+    app.propose_chain(&rival, &to_indexes(&[2])).await;
+    let chain = app.create_chain(None, 1, 0.0);
+    app.propose_chain(&chain, &to_indexes(&[0, 1])).await;
+    let headers = reader.list_pending_headers(app_id).await.unwrap();
+    assert_eq!(headers, [chain[0].header]);
+
+    let clients = Vec::from_iter(4..world.count_hosts());
+    world.block_links(&[1], &clients, Duration::from_secs(3600));
+    let headers = reader.list_pending_headers(app_id).await.unwrap();
+    assert!(headers.contains(&chain[0].header), "{headers:?}");
     finish_test(&world);
 }
 

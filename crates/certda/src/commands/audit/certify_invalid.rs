@@ -6,7 +6,7 @@ use crate::input::is_standard_stream;
 use crate::options::{GlobalOptions, open_writer};
 use crate::output::{check_output, write_output};
 use anyhow::{Context, Result, bail};
-use certda_client::{ReadError, Reader};
+use certda_client::{Client, ReadError, Reader, Writer};
 use certda_core::{AppId, Artifact, BlobId};
 use std::path::PathBuf;
 
@@ -30,6 +30,18 @@ pub struct CertifyInvalidArguments {
     state_certificate: Option<PathBuf>,
 }
 
+/// With `--app-dir`, opens a writer. It proves the app's key on the connections of `client`, so that
+/// no anonymous report delays that client's.
+pub(super) async fn authenticate_reports(
+    options: &GlobalOptions,
+    client: &Client,
+) -> Result<Option<Writer>> {
+    Ok(match &options.app_dir {
+        Some(directory) => Some(open_writer(client.clone(), directory, None).await?),
+        None => None,
+    })
+}
+
 pub async fn run_certify_invalid(
     options: &GlobalOptions,
     arguments: CertifyInvalidArguments,
@@ -47,11 +59,7 @@ pub async fn run_certify_invalid(
         check_output(path, &[options.network.as_deref()])?;
     }
 
-    // It proves the app's key on the client's connections, so no anonymous report delays this one.
-    let _writer = match &options.app_dir {
-        Some(directory) => Some(open_writer(client.clone(), directory, None).await?),
-        None => None,
-    };
+    let _writer = authenticate_reports(options, &client).await?;
     let reader = Reader::new(client);
     let result = match (arguments.app_id.zip(arguments.sequence), arguments.blob_id) {
         (Some((app_id, sequence)), _) => {

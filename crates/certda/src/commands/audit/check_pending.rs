@@ -1,15 +1,18 @@
 //! `certda audit check-pending`: reads the blocks that a replay cannot reach, before they expire.
 
+use super::certify_invalid::authenticate_reports;
 use super::check_no_findings;
 use super::pending_evidence::PendingEvidence;
+use super::relay_state::read_state_certificate;
+use crate::exit::ExitReason;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
 use anyhow::{Context, Result};
-use certda_client::{ReadError, Reader};
-use certda_core::{AppId, BlobId, Certificate, Verified};
+use certda_client::{AppView, Client, ReadError, Reader};
+use certda_core::{AppId, BlobId, Certificate, StateHeader, Verified};
 use futures::{StreamExt, stream};
 use serde_json::json;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 /// Unreadable blobs each take the timeout, and must not delay the others until their expiry.
@@ -23,6 +26,9 @@ pub struct CheckPendingArguments {
     /// Where the evidence for `calldata challenge-ancestor` accumulates. Use one for each app
     #[arg(long, value_name = "DIR")]
     output_dir: PathBuf,
+    /// The certificate of a state that was submitted to the contract. Its block is read too
+    #[arg(long, value_name = "FILE")]
+    submitted: Option<PathBuf>,
 }
 
 pub async fn run_check_pending(
@@ -31,52 +37,123 @@ pub async fn run_check_pending(
 ) -> Result<()> {
     let (app_id, directory) = (arguments.app_id, &arguments.output_dir);
     let client = options.create_client()?;
+    let submitted = match &arguments.submitted {
+        Some(path) => Some(read_submitted_state(path, &client, app_id).await?),
+        None => None,
+    };
+    let _writer = authenticate_reports(options, &client).await?;
     let (network, reader) = (client.network.clone(), Reader::new(client));
     std::fs::create_dir_all(directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
     let describe_app = || format!("cannot read the headers of app {app_id}");
-    let head = reader
-        .get_app(app_id)
-        .await
-        .with_context(describe_app)?
-        .head;
+    // The head is read second, so that it covers a header whose locks end meanwhile.
+    let headers = (reader.list_pending_headers(app_id).await).with_context(describe_app)?;
+    let view = reader.get_app(app_id).await.with_context(describe_app)?;
     // After a read, since an earlier run's evidence may be of a later epoch than the network file.
     let mut evidence = PendingEvidence::read_directory(directory, &network)?;
-    let headers = (reader.list_pending_headers(app_id).await).with_context(describe_app)?;
 
-    let mut blob_ids = BTreeSet::from_iter(headers.iter().map(|header| header.blob_id));
-    blob_ids.retain(|blob_id| !evidence.invalid_encodings.contains_key(blob_id));
-    let checks = stream::iter(blob_ids).map(|blob_id| certify_if_invalid(&reader, blob_id));
-    let (mut checks, mut errors) = (checks.buffer_unordered(CONCURRENT_READ_COUNT), Vec::new());
-    while let Some(result) = checks.next().await {
-        match result {
-            Ok(Some(certificate)) => evidence.save_certificate(directory, &network, certificate)?,
-            Ok(None) => {}
-            Err(error) => errors.push(error),
-        }
-    }
+    let submitted_header = submitted.as_ref().map(|(_, header)| *header);
+    let mut pending = BTreeSet::from_iter(headers.iter().copied().chain(submitted_header));
+    pending.retain(|header| header.sequence >= view.next_sequence());
+    let mut blob_ids = BTreeSet::from_iter(pending.iter().map(|header| header.blob_id));
+    blob_ids.extend(evidence.invalid_encodings.keys());
+    let mut errors = check_blobs(&reader, &mut evidence, directory, blob_ids).await?;
     let unread_count = errors.len();
+    if let Some(header) = submitted_header {
+        let known = pending.iter().chain(evidence.headers.values());
+        errors.extend(check_ancestors(header, known, &view).err());
+    }
+    let accepted_epoch = submitted.as_ref().map(|(state, _)| state.epoch);
     // An honest app leaves the directory empty. An unread block may turn out to be invalid later.
-    if !evidence.invalid_encodings.is_empty() || unread_count > 0 {
+    if !evidence.invalid_encodings.is_empty() || !errors.is_empty() {
         (headers.iter()).try_for_each(|header| evidence.save_header(directory, *header))?;
-        if let Some(head) = head {
-            errors.extend(
-                save_states(&reader, &mut evidence, directory, head)
-                    .await
-                    .err(),
-            );
+        if let Some((state, _)) = submitted {
+            evidence.save_certificate(directory, &network, state)?;
+        }
+        if let Some(head) = view.head {
+            errors.extend(save_states(&reader, &mut evidence, directory, head).await?);
         }
     }
     let finding_count = evidence.invalid_encodings.len();
     let summary = json!({
-        "pending_count": headers.len(),
+        "pending_count": pending.len(),
         "unread_count": unread_count,
         "invalid_encoding_count": finding_count,
-        "is_challenge_ready": evidence.find_challenge().is_some(),
+        "is_challenge_ready": evidence.find_challenge(accepted_epoch).is_some(),
     });
     print_result(options.json, &summary)?;
-    let result = errors.into_iter().next().map_or(Ok(()), Err);
-    result.and_then(|()| check_no_findings(finding_count, &directory.to_string_lossy()))
+    // A finding takes precedence, or an app could conceal it behind an unreadable block.
+    let mut errors = errors.into_iter();
+    let result = check_no_findings(finding_count, &directory.to_string_lossy())
+        .and_then(|()| errors.next().map_or(Ok(()), Err));
+    errors.for_each(|error| tracing::warn!("{error:#}"));
+    result
+}
+
+async fn read_submitted_state(
+    path: &Path,
+    client: &Client,
+    app_id: AppId,
+) -> Result<(Verified<Certificate>, StateHeader)> {
+    let (state, header) = read_state_certificate(path, client).await?;
+    if header.app_id != app_id {
+        let (path, actual) = (path.display(), header.app_id);
+        let message = format!("{path} is a state of app {actual}, and --app-id is {app_id}");
+        return Err(ExitReason::Usage.to_error(message));
+    }
+    Ok((state, header))
+}
+
+/// Fails unless `known` links `submitted` to the head, since a missing header's block was not read.
+fn check_ancestors<'a>(
+    submitted: StateHeader,
+    known: impl Iterator<Item = &'a StateHeader>,
+    view: &AppView,
+) -> Result<()> {
+    let known = BTreeMap::from_iter(known.map(|header| (header.compute_hash(), header)));
+    let mut header = &submitted;
+    while header.sequence > view.next_sequence() {
+        header = known.get(&header.previous_header_hash).ok_or_else(|| {
+            ExitReason::Unavailable.to_error(format!(
+                "no validator reports the submitted state's ancestor at sequence {}",
+                header.sequence - 1
+            ))
+        })?;
+    }
+    if header.sequence == view.next_sequence() && !header.is_successor_of(view.head_header()) {
+        let message = "the submitted state does not descend from the app's head";
+        return Err(ExitReason::Conflict.to_error(message));
+    }
+    Ok(())
+}
+
+/// Saves a certificate of the current epoch for each invalid blob. Returns the errors of unread blobs.
+async fn check_blobs(
+    reader: &Reader,
+    evidence: &mut PendingEvidence,
+    directory: &Path,
+    mut blob_ids: BTreeSet<BlobId>,
+) -> Result<Vec<anyhow::Error>> {
+    let network = &reader.client().network;
+    blob_ids.retain(|blob_id| {
+        (evidence.invalid_encodings.get(blob_id)).is_none_or(|saved| saved.epoch < network.epoch())
+    });
+    let check_blob = async |blob_id| (blob_id, certify_if_invalid(reader, blob_id).await);
+    let mut checks =
+        (stream::iter(blob_ids).map(check_blob)).buffer_unordered(CONCURRENT_READ_COUNT);
+    let mut errors = Vec::new();
+    while let Some((blob_id, result)) = checks.next().await {
+        match result {
+            Ok(Some(certificate)) => evidence.save_certificate(directory, network, certificate)?,
+            Ok(None) => {}
+            // The blob may have expired since. The contract can have a record of it.
+            Err(error) if evidence.invalid_encodings.contains_key(&blob_id) => {
+                tracing::warn!("cannot renew a saved certificate of an ended epoch: {error:#}");
+            }
+            Err(error) => errors.push(error),
+        }
+    }
+    Ok(errors)
 }
 
 async fn certify_if_invalid(
@@ -92,33 +169,59 @@ async fn certify_if_invalid(
     result.with_context(|| format!("blob {blob_id} of a pending header"))
 }
 
-/// Saves `head`, and the state that follows each run of saved headers below it.
+/// Saves `head`, and the states that follow each saved header or invalid state, up to one of the
+/// epoch of `head`. The contract may not accept an earlier epoch. Returns the errors of unread states.
 async fn save_states(
     reader: &Reader,
     evidence: &mut PendingEvidence,
     directory: &Path,
     head: Verified<Certificate>,
-) -> Result<()> {
-    let (network, app_id) = (&reader.client().network.get_latest(), head.subject.app_id());
-    let head_sequence = head
-        .subject
-        .state_header()
-        .map_or(0, |header| header.sequence);
+) -> Result<Vec<anyhow::Error>> {
+    let (network, app_id) = (&reader.client().network, head.subject.app_id());
+    let head_sequence = (head.subject.state_header()).map_or(0, |header| header.sequence);
+    let head_epoch = head.epoch;
     evidence.save_certificate(directory, network, head)?;
-    let mut sequences = BTreeSet::from_iter(
-        (evidence.headers.values()).map(|header| header.sequence.saturating_add(1)),
-    );
-    for header in evidence.headers.values().chain(evidence.states.keys()) {
-        sequences.remove(&header.sequence);
+    // The sequences at which a saved header is known to be in the chain. Others may be rivals.
+    let mut linked = BTreeSet::new();
+    let link_chain = |linked: &mut BTreeSet<u64>, evidence: &PendingEvidence, header| {
+        (evidence.list_chain(header)).all(|own| linked.insert(own.sequence))
+    };
+    let mut current_sequences = BTreeSet::new();
+    for (header, state) in &evidence.states {
+        link_chain(&mut linked, evidence, *header);
+        current_sequences.extend((state.epoch >= head_epoch).then_some(header.sequence));
     }
-    for &sequence in sequences.range(..head_sequence) {
-        match reader.get_state(app_id, sequence).await {
-            Ok(state) => evidence.save_certificate(directory, network, state)?,
-            Err(ReadError::Expired { .. }) => {}
-            Err(error) => {
-                return Err(error).context(format!("sequence {sequence} of app {app_id}"));
+    let starts = (evidence.headers.values()).filter(|header| {
+        !evidence.states.contains_key(header)
+            || evidence.invalid_encodings.contains_key(&header.blob_id)
+    });
+    let starts = BTreeSet::from_iter(starts.map(|header| header.sequence));
+    let (mut errors, mut end) = (Vec::new(), head_sequence);
+    // A later state links the pending headers before it, which may have no certificate to read.
+    for &start in starts.range(..head_sequence).rev() {
+        for sequence in start + 1..end {
+            if current_sequences.contains(&(sequence - 1)) {
+                break;
             }
+            if linked.contains(&sequence) {
+                continue;
+            }
+            let state = match reader.get_state(app_id, sequence).await {
+                Ok(state) => state,
+                Err(ReadError::Expired { .. }) => break,
+                Err(error) => {
+                    let context = format!("sequence {sequence} of app {app_id}");
+                    errors.push(anyhow::Error::new(error).context(context));
+                    break;
+                }
+            };
+            current_sequences.extend((state.epoch >= head_epoch).then_some(sequence));
+            if let Some(header) = state.subject.state_header() {
+                link_chain(&mut linked, evidence, *header);
+            }
+            evidence.save_certificate(directory, network, state)?;
         }
+        end = start + 1;
     }
-    Ok(())
+    Ok(errors)
 }

@@ -5,9 +5,9 @@ use crate::exit::ExitReason;
 use crate::input::read_current_certificate;
 use crate::options::GlobalOptions;
 use anyhow::{Context, Result};
-use certda_client::{ReadError, Reader};
+use certda_client::{Client, ReadError, Reader};
 use certda_core::{Certificate, StateHeader, Verified};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub struct RelayStateArguments {
@@ -21,15 +21,16 @@ pub async fn run_relay_state(
 ) -> Result<()> {
     let client = options.create_client()?;
     let network = client.network.clone();
-    let certificate = read_current_certificate(&arguments.file, &client).await?;
+    let (certificate, header) = read_state_certificate(&arguments.file, &client).await?;
     let path = arguments.file.display();
-    let Some(header) = certificate.subject.state_header() else {
-        let message = format!("{path}: expected the certificate of a state");
-        return Err(ExitReason::Invalid.to_error(message));
-    };
     let (reader, sequence) = (Reader::new(client), header.sequence);
-    reader.relay_state(&certificate).await?;
-    let stored = (read_stored_state(&reader, header).await).with_context(|| {
+    if let Err(error) = reader.relay_state(&certificate).await {
+        return Err(error).context(format!(
+            "{path}: cannot relay the state; pass it to `certda audit check-pending --submitted`, \
+             which also takes one of an old epoch"
+        ));
+    }
+    let stored = (read_stored_state(&reader, &header).await).with_context(|| {
         format!("{path}: relayed, but cannot compare it with the chain at sequence {sequence}")
     })?;
     if stored.subject != certificate.subject {
@@ -37,6 +38,18 @@ pub async fn run_relay_state(
         return Err(ExitReason::Conflict.to_error(message));
     }
     report_certificate(options, &network, &certificate, None)
+}
+
+pub(super) async fn read_state_certificate(
+    path: &Path,
+    client: &Client,
+) -> Result<(Verified<Certificate>, StateHeader)> {
+    let certificate = read_current_certificate(path, client).await?;
+    let Some(&header) = certificate.subject.state_header() else {
+        let message = format!("{}: expected the certificate of a state", path.display());
+        return Err(ExitReason::Invalid.to_error(message));
+    };
+    Ok((certificate, header))
 }
 
 /// The chain's state at the sequence of `header`. A head is readable even after its expiry.
