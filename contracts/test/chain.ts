@@ -21,6 +21,7 @@ import {
   deployContract,
   deployVerifier,
   readArtifact,
+  waitForReceipt,
   type ChainClient,
   type Committee,
   type ContractName,
@@ -57,11 +58,14 @@ export class Chain {
     throw new Error("anvil exited before it listened");
   }
 
-  async deployVerifier(committee: Committee): Promise<Contract> {
+  async deployVerifier(
+    committee: Committee,
+    graceSeconds = GRACE_PERIOD_SECONDS,
+  ): Promise<Contract> {
     return new Contract(
       this.client,
       "CertdaVerifier",
-      await deployVerifier(this.client, committee, GRACE_PERIOD_SECONDS),
+      await deployVerifier(this.client, committee, graceSeconds),
     );
   }
 
@@ -74,6 +78,10 @@ export class Chain {
   /** Puts the next block `seconds` after the latest one. */
   async advanceTime(seconds: number): Promise<void> {
     await this.setTime((await this.client.getBlock()).timestamp + BigInt(seconds));
+  }
+
+  async mineBlock(): Promise<void> {
+    await this.client.request({ method: "evm_mine" } as never);
   }
 
   /** Sets the timestamp of the next block, which calls see too. */
@@ -128,11 +136,18 @@ export class Contract {
     return this.sendTransaction(this.encodeCall(functionName, ...args));
   }
 
+  /** Mines `data` unless it reverts. Returns whether it was mined. */
+  async trySend(data: Hex): Promise<boolean> {
+    if ((await this.getVerdict(data)) !== "valid") return false;
+    await this.sendTransaction(data);
+    return true;
+  }
+
   /** Mines `data`, which must succeed. Returns the gas of the whole transaction. */
   async sendTransaction(data: Hex): Promise<number> {
     const transaction = { to: this.address, data, gas: MAX_TRANSACTION_GAS, chain: null };
     const hash = await this.client.sendTransaction(transaction);
-    const { status, gasUsed } = await this.client.waitForTransactionReceipt({ hash });
+    const { status, gasUsed } = await waitForReceipt(this.client, hash);
     assert.equal(status, "success");
     return Number(gasUsed);
   }

@@ -1,7 +1,9 @@
 /** Deploys the compiled contracts. */
 
 import { readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
 import {
+  TransactionReceiptNotFoundError,
   createWalletClient,
   http,
   isHex,
@@ -11,11 +13,14 @@ import {
   type Abi,
   type Address,
   type Hex,
+  type TransactionReceipt,
 } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 
 const KEY_BYTES = 256;
 const KEY_TABLE_BYTES = 64 * KEY_BYTES;
+
+const RECEIPT_TIMEOUT_MS = 180_000;
 
 export type ContractName = "CertdaSettlement" | "CertdaVerifier" | "DataContract";
 export type ChainClient = ReturnType<typeof createChainClient>;
@@ -57,13 +62,29 @@ export function parseCommittee(text: string): Committee {
   return { network_id, validator_count, epoch, amendment_hash, retention_ms, vote_keys };
 }
 
+/**
+ * viem's `waitForTransactionReceipt` asks again only after a new block. A local chain mines none, so
+ * that can miss a receipt which is served later than its block's number.
+ */
+export async function waitForReceipt(client: ChainClient, hash: Hex): Promise<TransactionReceipt> {
+  const deadline = Date.now() + RECEIPT_TIMEOUT_MS;
+  for (;;) {
+    try {
+      return await client.getTransactionReceipt({ hash });
+    } catch (error) {
+      if (!(error instanceof TransactionReceiptNotFoundError) || Date.now() > deadline) throw error;
+    }
+    await sleep(client.pollingInterval);
+  }
+}
+
 export async function deployContract(
   client: ChainClient,
   name: ContractName,
   args: unknown[],
 ): Promise<Address> {
   const hash = await client.deployContract({ ...readArtifact(name), args, chain: null });
-  const { status, contractAddress } = await client.waitForTransactionReceipt({ hash });
+  const { status, contractAddress } = await waitForReceipt(client, hash);
   if (status !== "success" || !contractAddress) {
     throw new Error(`the deployment of ${name} reverted in transaction ${hash}`);
   }
