@@ -99,7 +99,9 @@ const games =
 
 const workspace = new Workspace();
 const retention = RETENTION_SECONDS ? `${RETENTION_SECONDS}s` : "unlimited";
-const parameters = `--vote-window 6s${RETENTION_SECONDS ? ` --retention ${retention}` : ""}`;
+const parameters = RETENTION_SECONDS
+  ? `--vote-window 6s --retention ${retention}`
+  : "--vote-window 1m";
 await workspace.runCertda(
   `localnet up --dir net --validators 4 --apps ${games.length + 1} ${parameters}`,
 );
