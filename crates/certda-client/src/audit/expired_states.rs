@@ -39,7 +39,7 @@ impl Auditor {
         prefix.map_err(|(sequence, cause)| ReplayError::Read { sequence, cause })
     }
 
-    async fn read_expired_prefix(
+    pub(crate) async fn read_expired_prefix(
         &self,
         app_id: AppId,
         sequences: Range<u64>,

@@ -60,6 +60,13 @@ impl Reader {
         (self.client.network).is_expired(certificate, self.estimate_validator_time())
     }
 
+    /// Whether the validators' time shows that `certificate` has not expired. It contacts no
+    /// validator, so with a finite retention it is false until [`Self::get_validator_time`] has succeeded.
+    pub fn is_known_unexpired(&self, certificate: &Certificate) -> bool {
+        let has_sample = self.clock_sample.lock().is_some();
+        !self.client.network.has_expiry() || (has_sample && !self.is_expired(certificate))
+    }
+
     async fn read_validator_time(&self, attempt: Attempt) -> Result<Timestamp, ReadError> {
         let latest_sample = *self.clock_sample.lock();
         if latest_sample.is_none_or(|sample| sample.received_at.elapsed() >= SAMPLE_TTL) {

@@ -2,11 +2,12 @@
 
 use super::Subscription;
 use crate::reader::{StateRange, retry_read};
-use crate::{ReadError, Reader};
+use crate::{Auditor, ReadError, Reader};
 use certda_core::{AppId, Certificate, Verified};
 use futures::FutureExt;
 use parking_lot::RwLock;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Notify, OnceCell};
@@ -14,6 +15,8 @@ use tokio::time::sleep;
 
 /// Only states this close to the head are kept and shared.
 const MAX_RECENT_STATE_COUNT: u64 = 512;
+/// A search for the end of the expired states releases its permit after this many.
+const SKIPPED_STATES_PER_PERMIT: u64 = 4096;
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
@@ -218,6 +221,33 @@ impl AppWatch {
             (states.certificates).extend(sequences.zip(certificates.iter().cloned()));
         }
         Ok(range)
+    }
+
+    /// The first of `sequences` that is not known to have expired, or their end. Fails only if it
+    /// cannot judge the first.
+    pub(super) async fn skip_expired_states(
+        &self,
+        sequences: Range<u64>,
+    ) -> Result<u64, ReadError> {
+        let watch = self.clone();
+        let skip_states = async move {
+            let (auditor, mut from) = (Auditor::new(watch.reader.clone(), 1), sequences.start);
+            while from < sequences.end {
+                let _permit = watch.subscription.history_permits.acquire().await;
+                let now = watch.reader.get_validator_time().await?;
+                let end = (sequences.end).min(from.saturating_add(SKIPPED_STATES_PER_PERMIT));
+                from = match (auditor.read_expired_prefix(watch.app_id, from..end, now)).await {
+                    Ok(prefix) => prefix.end_sequence,
+                    Err((sequence, _)) if sequence > sequences.start => sequence,
+                    Err((_, error)) => return Err(error),
+                };
+                if from < end {
+                    break;
+                }
+            }
+            Ok(from)
+        };
+        self.run_in_task(skip_states).await
     }
 
     /// For work that holds what other followers wait for: a slow follower may stop polling at any

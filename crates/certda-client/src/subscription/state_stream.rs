@@ -94,20 +94,35 @@ async fn read_events(
     if from >= end_sequence {
         return Ok((from, Vec::new()));
     }
-    Ok(match watch.read_states(from, STATES_PER_READ).await? {
-        StateRange::Certified(states) => (
-            from.saturating_add(states.len() as u64),
-            states.into_iter().map(StateEvent::State).collect(),
-        ),
-        StateRange::Expired { last_sequence, .. } => {
-            let event = StateEvent::Expired {
-                app_id: watch.app_id,
-                first_sequence: from,
-                last_sequence,
+    let next_sequence = match watch.read_states(from, STATES_PER_READ).await? {
+        // Validators and this subscription keep states past their expiry, and a head for ever.
+        StateRange::Certified(mut states) => {
+            let is_unexpired = |state: &&Verified<_>| watch.reader.is_known_unexpired(state);
+            let next_sequence = match states.first().filter(is_unexpired) {
+                Some(_) => from,
+                None => watch.skip_expired_states(from..end_sequence).await?,
             };
-            (last_sequence.saturating_add(1), vec![event])
+            if next_sequence == from {
+                // The first state may have a later certificate than this one.
+                states.truncate(1 + states[1..].iter().take_while(is_unexpired).count());
+                let next_sequence = from.saturating_add(states.len() as u64);
+                let events = states.into_iter().map(StateEvent::State).collect();
+                return Ok((next_sequence, events));
+            }
+            next_sequence
         }
-    })
+        StateRange::Expired { last_sequence, .. } => {
+            let first_stored = last_sequence.saturating_add(1);
+            let skip = watch.skip_expired_states(first_stored..end_sequence);
+            skip.await.unwrap_or(first_stored)
+        }
+    };
+    let event = StateEvent::Expired {
+        app_id: watch.app_id,
+        first_sequence: from,
+        last_sequence: next_sequence - 1,
+    };
+    Ok((next_sequence, vec![event]))
 }
 
 impl Reader {

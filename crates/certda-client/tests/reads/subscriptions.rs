@@ -8,6 +8,7 @@ use certda_net::Environment;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -241,5 +242,68 @@ async fn a_start_by_time_omits_the_new_states_of_an_app_whose_clock_has_not_reac
         append_states(&network, app_id, 1);
         let (mut sequences, _) = collect_sequences(&mut events, Duration::from_secs(6)).await;
         assert_eq!(sequences.remove(&app_id), expected);
+    }
+}
+
+/// The first and last sequence of each event within `TIMEOUT`, and whether it is `Expired`.
+async fn collect_ranges(batches: BoxStream<'static, Vec<StateEvent>>) -> Vec<(u64, u64, bool)> {
+    let describe_event = async |event| match event {
+        StateEvent::State(certificate) => {
+            let sequence = certificate.subject.state_header()?.sequence;
+            Some((sequence, sequence, false))
+        }
+        StateEvent::Expired {
+            first_sequence,
+            last_sequence,
+            ..
+        } => Some((first_sequence, last_sequence, true)),
+        StateEvent::Checkpoint(_) => None,
+    };
+    let events = flatten_batches(batches).take_until(sleep(TIMEOUT));
+    events.filter_map(describe_event).collect().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_states_that_are_still_stored_become_one_event_by_the_validators_time() {
+    let network = ScriptedNetwork::with_retention(4, Some(RETENTION));
+    let (app_id, since) = (network.add_app().app_id(), network.now());
+    let deleted = [(); 2].map(|()| network.append_state(app_id, BlobId::ZERO));
+    append_states(&network, app_id, 40);
+    let warm_reader = network.create_reader();
+    let _watch = warm_reader.watch_app(app_id);
+    let ranges = collect_ranges(warm_reader.follow_states([(app_id, 41)])).await;
+    assert_eq!(ranges, [(41, 41, false)]);
+    sleep(RETENTION).await;
+    network.update_all(|validator| {
+        deleted.iter().for_each(|state| validator.drop_block(state));
+        validator.last_expired = Some(Certificate::clone(&deleted[1]));
+    });
+    let ranges = collect_ranges(warm_reader.follow_states([(app_id, 41)])).await;
+    assert_eq!(ranges, [(41, 41, true)]);
+
+    append_states(&network, app_id, 1);
+    for offset_ms in [0, -86_400_000, 86_400_000] {
+        (network.reader_clock_offset_ms).store(offset_ms, Ordering::Relaxed);
+        for from in [0, 2, 41] {
+            let batches = network.create_reader().follow_states([(app_id, from)]);
+            let expected = [(from, 41, true), (42, 42, false)];
+            assert_eq!(collect_ranges(batches).await, expected, "{offset_ms} ms");
+        }
+        let ranges = collect_ranges(network.create_reader().follow_all_states(since)).await;
+        assert_eq!(ranges, [(0, 41, true), (42, 42, false)], "{offset_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_renewed_state_between_expired_ones_is_delivered() {
+    let network = ScriptedNetwork::with_retention(4, Some(RETENTION));
+    let app_id = network.add_app().app_id();
+    let states = [(); 4].map(|()| network.append_state(app_id, BlobId::ZERO));
+    sleep(RETENTION + TIMEOUT).await;
+    let renewal = network.certify_subject(states[1].subject);
+    network.update_validators(0..2, |validator| validator.store_certificate(&renewal));
+    for _ in 0..10 {
+        let ranges = collect_ranges(network.create_reader().follow_states([(app_id, 0)])).await;
+        assert_eq!(ranges, [(0, 0, true), (1, 1, false), (2, 3, true)]);
     }
 }

@@ -123,7 +123,8 @@ impl AppSelector {
         let lookups = self.reader.follow_all_states(since).then(move |events| {
             let app_ids = events.iter().filter_map(|event| match event {
                 StateEvent::State(certificate) => Some(certificate.subject.app_id()),
-                _ => None,
+                StateEvent::Expired { app_id, .. } => Some(*app_id),
+                StateEvent::Checkpoint(_) => None,
             });
             let app_ids = Vec::from_iter(app_ids.filter(|app_id| known_ids.insert(*app_id)));
             let selector = self.clone();
