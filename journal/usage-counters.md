@@ -15,7 +15,7 @@ For the same reason a proof counts instead of its invalid encoding: repair resto
 moves it to a later slot, and expiry drops whole slots. The entry does not gain the app id, because every record that changes the count has it.
 Slots round down, so that nothing is counted that the inventory lacks.
 
-**The median of `q` answers.** It has `f` answers on either side, so it lies between two correct ones. Only a `ready` validator answers.
+**The median of `q` answers.** It has `f` answers on either side, so it lies between two correct ones. A validator answers only once it has compared its inventory and repaired what it lacked.
 Count and bytes have separate medians, so during writes they can come from different validators.
 
 ## Options that were rejected

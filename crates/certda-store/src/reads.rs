@@ -131,9 +131,16 @@ impl Store {
     }
 
     /// The usage of each of `app_ids`, or `None` until the blobs of a version 1 index are counted.
-    pub fn read_usage(&self, app_ids: &[AppId]) -> Result<Option<Vec<AppUsage>>, StoreError> {
+    /// It omits the time slots that start before `cutoff`, which can be later than the horizon.
+    pub fn read_usage(
+        &self,
+        app_ids: &[AppId],
+        cutoff: Timestamp,
+    ) -> Result<Option<Vec<AppUsage>>, StoreError> {
         Ok(self.read_index(|index| {
-            let totals = app_ids.iter().map(|app_id| index.usage.get_total(*app_id));
+            let totals = app_ids
+                .iter()
+                .map(|app_id| index.usage.get_total(*app_id, cutoff));
             Ok(index
                 .progress
                 .backfill_key

@@ -3,15 +3,23 @@
 use crate::validator::Validator;
 use certda_core::{AppId, List, Refusal, Response};
 use certda_net::JobClass;
+use certda_store::Store;
 
 impl Validator {
-    /// Only a `ready` validator has the certificate and the size of every blob.
+    /// Needs the certificate and the size of every blob that the peers list. Unlike `ready`, it does
+    /// not wait for certificates that they may yet receive.
     pub(crate) async fn read_usage(&self, app_ids: Vec<AppId>) -> Result<Response, Refusal> {
-        if !self.can_vote() || !self.is_inventory_restored() {
+        let has_time = !self.network.has_expiry() || self.get_agreed_time().is_some();
+        let has_listed_blobs = has_time
+            && self.is_inventory_scanned()
+            && self.store.get_statistics().missing_count == 0;
+        if !self.can_vote() || !(has_listed_blobs || self.is_inventory_restored()) {
             return Err(Refusal::CatchingUp);
         }
-        let usages = self.run_on_store(JobClass::Read, move |store| store.read_usage(&app_ids));
-        let usages = usages.await?.ok_or(Refusal::CatchingUp)?;
-        Ok(Response::Usage(List(usages)))
+        // After a downtime, the store's horizon lags until the next certificate.
+        let cutoff = self.get_expiry_cutoff().timestamp;
+        let read = move |store: &Store| store.read_usage(&app_ids, cutoff);
+        let usages = self.run_on_store(JobClass::Read, read).await?;
+        Ok(Response::Usage(List(usages.ok_or(Refusal::CatchingUp)?)))
     }
 }

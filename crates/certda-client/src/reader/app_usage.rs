@@ -53,7 +53,8 @@ impl Reader {
     }
 
     /// For each of `app_ids`, its distinct certified blobs that have not expired. Needs `q` validators
-    /// that are `ready`. A blob counts once its certificate has reached them.
+    /// that have compared their inventory and repaired what they lacked. A blob counts once its
+    /// certificate has reached them.
     pub async fn get_usage(&self, app_ids: &[AppId]) -> Result<Vec<AppUsage>, ReadError> {
         let mut usages = Vec::with_capacity(app_ids.len());
         for app_ids in app_ids.chunks(MAX_LIST_LENGTH) {

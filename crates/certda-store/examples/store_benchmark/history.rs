@@ -100,7 +100,7 @@ fn check_usage(store: &Store, blob_count: u64) -> Result<()> {
     let app_ids = Vec::from_iter((0..APP_COUNT).map(compute_app_id));
     let (start, mut call_count) = (Instant::now(), 0);
     let usages = loop {
-        if let Some(usages) = store.read_usage(&app_ids)? {
+        if let Some(usages) = store.read_usage(&app_ids, certda_core::Timestamp(0))? {
             break usages;
         }
         call_count += 1;

@@ -50,8 +50,20 @@ impl UsageCounters {
         Ok(counters)
     }
 
-    pub fn get_total(&self, app_id: AppId) -> AppUsage {
-        self.by_app.get(&app_id).copied().unwrap_or_default()
+    /// The usage of `app_id`, without the slots that start before `cutoff`.
+    pub fn get_total(&self, app_id: AppId, cutoff: Timestamp) -> AppUsage {
+        let mut total = self.by_app.get(&app_id).copied().unwrap_or_default();
+        let mut start = Timestamp(0);
+        while let Some((&(slot, _), _)) = self.by_slot.range((start, AppId::ZERO)..).next()
+            && slot < cutoff
+        {
+            if let Some(usage) = self.by_slot.get(&(slot, app_id)) {
+                total.blob_count = total.blob_count.saturating_sub(usage.blob_count);
+                total.blob_bytes = total.blob_bytes.saturating_sub(usage.blob_bytes);
+            }
+            start = Timestamp(slot.0 + 1);
+        }
+        total
     }
 
     fn update_slot(

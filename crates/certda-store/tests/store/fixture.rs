@@ -158,7 +158,7 @@ pub fn get_promise(store: &Store, block: &Block) -> Option<Timestamp> {
 }
 
 pub fn read_usage(store: &Store, app_id: AppId) -> Option<AppUsage> {
-    Some(store.read_usage(&[app_id]).unwrap()?[0])
+    Some(store.read_usage(&[app_id], Timestamp(0)).unwrap()?[0])
 }
 
 pub fn list_missing_ids(store: &Store) -> Vec<BlobId> {

@@ -227,3 +227,42 @@ async fn silent_liars_do_not_make_a_validator_report_itself_as_unreachable() {
     );
     finish_test(&world);
 }
+
+/// Posts one blob, and restarts every validator after `downtime`.
+async fn post_and_restart(downtime: Duration) -> (Arc<World>, AppId) {
+    let parameters = Parameters {
+        retention: RETENTION,
+        ..Parameters::default()
+    };
+    let world = start_network_with_parameters(4, &[], parameters).await;
+    let (_process, writer) = create_writer(&world);
+    let certificate = writer.post_blob(vec![0; 100].into()).await.unwrap();
+    writer.flush().await;
+    sleep(Duration::from_secs(5)).await;
+    for index in world.scenario.thresholds.validator_indexes() {
+        world.cluster.lock().get_node(index).stop_for(downtime);
+    }
+    sleep(downtime + Duration::from_secs(1)).await;
+    (world, certificate.subject.app_id())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_blob_that_expired_during_a_downtime_is_not_counted() {
+    let (world, app_id) = post_and_restart(RETENTION.unwrap()).await;
+    wait_until_ready(&world).await;
+    let usages = create_reader(&world).get_usage(&[app_id]).await;
+    assert_eq!(usages.unwrap(), [certda_core::AppUsage::default()]);
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_usage_after_a_restart_does_not_wait_for_the_vote_window() {
+    let (world, app_id) = post_and_restart(Duration::ZERO).await;
+    let started_at = Instant::now();
+    let usages = create_reader(&world).get_usage(&[app_id]).await;
+    let usage = usages.unwrap()[0];
+    assert_eq!((usage.blob_count, usage.blob_bytes), (1, 100));
+    assert!(started_at.elapsed() < Duration::from_secs(5));
+    assert!(!is_ready(&world));
+    finish_test(&world);
+}
