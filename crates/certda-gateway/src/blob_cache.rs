@@ -8,9 +8,11 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-/// A blob is served for this long after its last use, and `MAX_AGE` at most, so also just after its expiry.
+/// A blob is kept for this long after its last use, and `MAX_AGE` at most.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(5);
 const MAX_AGE: Duration = Duration::from_secs(60);
+/// A blob that may have expired is served only if validators delivered it this recently.
+const MAX_EXPIRABLE_AGE: Duration = Duration::from_secs(1);
 /// How long a read waits for an earlier one of the same blob before it runs beside it.
 const MAX_SHARED_READ_WAIT: Duration = Duration::from_secs(5);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -44,8 +46,9 @@ fn compute_charge(bytes: &Bytes) -> u64 {
 }
 
 impl State {
-    fn find_blob(&mut self, blob_id: BlobId) -> Option<Bytes> {
-        let entry = self.entries.get_mut(&blob_id)?;
+    fn find_blob(&mut self, blob_id: BlobId, may_be_expired: bool) -> Option<Bytes> {
+        let entry = (self.entries.get_mut(&blob_id))
+            .filter(|entry| !may_be_expired || entry.read_at.elapsed() < MAX_EXPIRABLE_AGE)?;
         entry.used_at = Instant::now();
         Some(entry.bytes.clone())
     }
@@ -79,10 +82,10 @@ impl BlobCache {
 
     /// Waits for a read of the blob that is in progress. If that fails, each waiter reads for
     /// itself, since their errors depend on their certificates.
-    pub async fn find_blob(&self, blob_id: BlobId) -> CacheLookup<'_> {
+    pub async fn find_blob(&self, blob_id: BlobId, may_be_expired: bool) -> CacheLookup<'_> {
         let end_token = {
             let mut state = self.state.lock();
-            if let Some(bytes) = state.find_blob(blob_id) {
+            if let Some(bytes) = state.find_blob(blob_id, may_be_expired) {
                 return CacheLookup::Hit(bytes);
             }
             let Some(end_token) = state.reads.get(&blob_id) else {
@@ -93,13 +96,18 @@ impl BlobCache {
             end_token.clone()
         };
         let _ = timeout(MAX_SHARED_READ_WAIT, end_token.cancelled()).await;
-        (self.state.lock().find_blob(blob_id)).map_or(CacheLookup::Miss(None), CacheLookup::Hit)
+        let bytes = self.state.lock().find_blob(blob_id, may_be_expired);
+        bytes.map_or(CacheLookup::Miss(None), CacheLookup::Hit)
     }
 
     /// `bytes` are verified. Removes the oldest blobs to make room.
     pub fn insert_blob(&self, blob_id: BlobId, bytes: Bytes) {
         let (charge, state) = (compute_charge(&bytes), &mut *self.state.lock());
-        if charge > self.capacity_bytes || state.entries.contains_key(&blob_id) {
+        if let Some(entry) = state.entries.get_mut(&blob_id) {
+            (entry.read_at, entry.used_at) = (Instant::now(), Instant::now());
+            return;
+        }
+        if charge > self.capacity_bytes {
             return;
         }
         state.used_bytes += charge;
@@ -145,7 +153,7 @@ mod tests {
     use futures::FutureExt;
 
     fn is_cached(cache: &BlobCache, index: u8) -> bool {
-        let lookup = cache.find_blob(BlobId([index; 32])).now_or_never();
+        let lookup = cache.find_blob(BlobId([index; 32]), false).now_or_never();
         matches!(lookup, Some(CacheLookup::Hit(_)))
     }
 
@@ -153,7 +161,7 @@ mod tests {
     async fn concurrent_reads_share_the_first_unless_it_fails() {
         let (cache, blob_id) = (BlobCache::new(1 << 20), BlobId::ZERO);
         for is_successful in [false, true] {
-            let guard = cache.find_blob(blob_id).await;
+            let guard = cache.find_blob(blob_id, true).await;
             assert!(matches!(guard, CacheLookup::Miss(Some(_))));
             let first_read = async {
                 sleep(Duration::from_secs(1)).await;
@@ -163,9 +171,22 @@ mod tests {
                 drop(guard);
             };
             let started_at = Instant::now();
-            let (lookup, ()) = tokio::join!(cache.find_blob(blob_id), first_read);
+            let (lookup, ()) = tokio::join!(cache.find_blob(blob_id, true), first_read);
             assert_eq!(matches!(lookup, CacheLookup::Hit(_)), is_successful);
             assert_eq!(started_at.elapsed(), Duration::from_secs(1));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_blob_that_may_be_expired_is_read_again_and_then_shared_again() {
+        let (cache, blob_id) = (BlobCache::new(1 << 20), BlobId::ZERO);
+        let is_hit = async || matches!(cache.find_blob(blob_id, true).await, CacheLookup::Hit(_));
+        for _ in 0..2 {
+            cache.insert_blob(blob_id, Bytes::from_static(b"block"));
+            assert!(is_hit().await);
+            sleep(MAX_EXPIRABLE_AGE).await;
+            assert!(!is_hit().await);
+            assert!(is_cached(&cache, 0));
         }
     }
 

@@ -309,15 +309,39 @@ impl GatewayContext {
         }
     }
 
-    /// Runs a read whose bytes count against the read budget until they have been sent.
-    pub async fn run_blob_read<F: Future<Output = Result<Bytes, ReadError>>>(
+    /// [`Reader::get_blob`] through the cache.
+    pub async fn read_blob(
         &self,
         source: ConnectionOwner,
         blob_id: BlobId,
+    ) -> Result<Download, ApiError> {
+        let read = async |reader: Reader| reader.get_blob(blob_id).await;
+        let may_be_expired = self.client.network.has_expiry();
+        (self.run_blob_read(source, blob_id, may_be_expired, read)).await
+    }
+
+    /// [`Reader::get_certified_blob`] through the cache.
+    pub async fn read_certified_blob(
+        &self,
+        source: ConnectionOwner,
+        certificate: &Verified<Certificate>,
+    ) -> Result<Download, ApiError> {
+        let read = async |reader: Reader| reader.get_certified_blob(certificate).await;
+        let blob_id = certificate.subject.blob_id();
+        let may_be_expired = !self.reader.is_known_unexpired(certificate);
+        (self.run_blob_read(source, blob_id, may_be_expired, read)).await
+    }
+
+    /// Runs a read whose bytes count against the read budget until they have been sent.
+    async fn run_blob_read<F: Future<Output = Result<Bytes, ReadError>>>(
+        &self,
+        source: ConnectionOwner,
+        blob_id: BlobId,
+        may_be_expired: bool,
         read: impl Fn(Reader) -> F,
     ) -> Result<Download, ApiError> {
         let (start, budget) = (Instant::now(), self.read_budget.clone());
-        let (bytes, reservation) = match self.blob_cache.find_blob(blob_id).await {
+        let (bytes, reservation) = match self.blob_cache.find_blob(blob_id, may_be_expired).await {
             // The download may outlast the cache's entry.
             CacheLookup::Hit(bytes) => {
                 let reservation = budget.reserve(source, bytes.len() as u64).await?;

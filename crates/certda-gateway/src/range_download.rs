@@ -190,11 +190,12 @@ impl RangeDownload {
                         "another read needed the memory before block {first_sequence} arrived; retry later"
                     )))),
                 },
-                item = items.next() => item,
+                // Before `items`, which always has one for a slow client, and reports a refused blob as unavailable.
                 Some(size) = refusals.recv() => {
                     self.max_blob_bytes = size.next_power_of_two().min(context.get_max_blob_bytes());
                     return Ok(true);
                 }
+                item = items.next() => item,
                 result = self.send_chunk(), if has_chunk => {
                     result?;
                     continue;

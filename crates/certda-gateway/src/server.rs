@@ -57,8 +57,12 @@ pub struct Gateway {
 }
 
 /// An idle gateway would otherwise rely on the keys and addresses of an epoch that has long ended.
+/// The validators' time tells the cache of blobs which certificates have not expired.
 async fn follow_epochs(reader: Reader) {
     loop {
+        if reader.client().network.has_expiry() {
+            let _ = reader.get_validator_time().await;
+        }
         tokio::time::sleep(EPOCH_CHECK_INTERVAL).await;
         let _ = reader.update_network().await;
     }

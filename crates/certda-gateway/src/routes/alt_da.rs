@@ -20,7 +20,6 @@ use axum::routing::post;
 use axum::{Extension, Json, Router};
 use axum_extra::extract::WithRejection;
 use bytes::Bytes;
-use certda_client::Reader;
 use certda_core::NetworkId;
 use certda_net::ConnectionOwner;
 use serde::{Deserialize, Serialize};
@@ -156,11 +155,7 @@ pub async fn get_payload(
             )));
         }
     };
-    let read = async |reader: Reader| reader.get_certified_blob(&certificate).await;
-    match context
-        .run_blob_read(source, certificate.subject.blob_id(), read)
-        .await
-    {
+    match context.read_certified_blob(source, &certificate).await {
         Ok(download) => Ok(mark_immutable(create_download_response(download))),
         Err(error) => match error.reason {
             Reason::InvalidEncoding => {

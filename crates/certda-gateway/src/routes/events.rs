@@ -165,11 +165,10 @@ async fn start_events(
     match cursor {
         Cursor::AllApps { since_ms } => {
             let read_time = async |reader: Reader| reader.get_validator_time().await;
-            // An app dates its next state by its own clock.
-            let allowance = context.client.network.parameters().clock_allowance;
             let since = match since_ms {
                 Some(since_ms) => Timestamp(since_ms),
-                None => context.run_lookup(read_time).await? - allowance,
+                // An app dates its next state by its own clock.
+                None => context.run_lookup(read_time).await? - reader.get_max_backdating(),
             };
             let cursor = Cursor::AllApps { since_ms: since.0 };
             Ok((cursor, reader.follow_all_states(since)))
@@ -208,7 +207,7 @@ async fn start_events(
         ("app_id" = Option<Vec<String>>, Query, max_items = 100,
             description = "`ID` follows an app from its next state, and `ID:SEQUENCE` from that sequence. Without any, the stream has all apps."),
         ("since" = Option<u64>, Query,
-            description = "Only without `app_id`: starts with the states dated at or after this Unix time in milliseconds. By default 5 s ago."),
+            description = "Only without `app_id`: starts with the states dated at or after this Unix time in milliseconds. The default is the earliest date that a new state can have: 40 s ago with the default parameters."),
         ("Last-Event-ID" = Option<String>, Header,
             description = "Continues a stream of the same URL without a gap, on any gateway. A stream of all apps repeats about a minute of states.")
     ),

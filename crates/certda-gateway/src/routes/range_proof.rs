@@ -1,6 +1,6 @@
 //! Proving a byte range of a block.
 
-use super::reads::ReadFailures;
+use super::reads::{ReadFailures, describe_expiry, find_retained_state};
 use super::schemas::{Binary, StatePath};
 use super::{ApiPath, ApiQuery, SharedContext};
 use crate::blob_response::{create_download_response, mark_immutable};
@@ -12,10 +12,10 @@ use axum::response::{IntoResponse, Response};
 use axum_extra::TypedHeader;
 use axum_extra::extract::WithRejection;
 use axum_extra::headers::ContentRange;
-use certda_client::Reader;
 use certda_core::{Artifact, OpeningError, RangeProof, RangeProofError, check_range_length};
 use certda_net::{ConnectionOwner, JobClass};
 use serde::Deserialize;
+use std::time::Duration;
 use utoipa::IntoParams;
 
 #[derive(Deserialize, IntoParams)]
@@ -52,10 +52,9 @@ pub async fn get_range_proof(
     WithRejection(Query(RangeQuery { offset, length }), _): ApiQuery<RangeQuery>,
 ) -> Result<Response, ApiError> {
     check_range_length(length).map_err(|error| Reason::InvalidRequest.with_message(error))?;
-    let certificate = context.look_up_state(app_id, Some(sequence)).await?;
-    let read = async |reader: Reader| reader.get_certified_blob(&certificate).await;
-    let blob_id = certificate.subject.blob_id();
-    let block = context.run_blob_read(source, blob_id, read).await?;
+    let certificate = find_retained_state(&context, app_id, sequence, Duration::ZERO).await?;
+    let result = context.read_certified_blob(source, &certificate).await;
+    let block = describe_expiry(&context, app_id, sequence, result).await?;
     let size = block.bytes.len() as u64;
 
     // The job owns the read's reservation, which covers the parity that it computes.

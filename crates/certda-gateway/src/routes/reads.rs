@@ -98,16 +98,13 @@ fn create_unfinished_error() -> ApiError {
 }
 
 /// A sequence is reported as expired only with a certificate at or above it, since a reader then skips it.
-async fn find_retained_state(
+pub(super) async fn find_retained_state(
     context: &GatewayContext,
     app_id: AppId,
     sequence: u64,
-    query: &WaitQuery,
+    wait: Duration,
 ) -> Result<Verified<Certificate>, ApiError> {
-    let error = match context
-        .find_state(app_id, sequence, query.get_wait()?)
-        .await
-    {
+    let error = match context.find_state(app_id, sequence, wait).await {
         Err(error) if error.reason == Reason::Expired => error,
         result => return result,
     };
@@ -120,7 +117,7 @@ async fn find_retained_state(
 }
 
 /// Tells the reader of the expired block of a certified `sequence` where to continue.
-async fn describe_expiry<T>(
+pub(super) async fn describe_expiry<T>(
     context: &GatewayContext,
     app_id: AppId,
     sequence: u64,
@@ -150,8 +147,7 @@ pub async fn get_blob(
     WithRejection(Path(BlobPath { blob_id }), _): ApiPath<BlobPath>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    let read = async |reader: Reader| reader.get_blob(blob_id).await;
-    let download = context.run_blob_read(source, blob_id, read).await?;
+    let download = context.read_blob(source, blob_id).await?;
     Ok(create_blob_response(&headers, blob_id, download))
 }
 
@@ -173,10 +169,9 @@ pub async fn get_block(
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     // Two steps, so that a client that polls for a future block reserves no blob memory.
-    let certificate = find_retained_state(&context, app_id, sequence, &query).await?;
-    let read = async |reader: Reader| reader.get_certified_blob(&certificate).await;
+    let certificate = find_retained_state(&context, app_id, sequence, query.get_wait()?).await?;
     let blob_id = certificate.subject.blob_id();
-    let result = context.run_blob_read(source, blob_id, read).await;
+    let result = context.read_certified_blob(source, &certificate).await;
     let download = describe_expiry(&context, app_id, sequence, result).await?;
     let response = create_blob_response(&headers, blob_id, download);
     let certificate_hex = encode_certificate_hex(&context, &certificate);
@@ -230,7 +225,7 @@ pub async fn get_state(
     WithRejection(Path(StatePath { app_id, sequence }), _): ApiPath<StatePath>,
     WithRejection(Query(query), _): ApiQuery<WaitQuery>,
 ) -> Result<Response, ApiError> {
-    let certificate = find_retained_state(&context, app_id, sequence, &query).await?;
+    let certificate = find_retained_state(&context, app_id, sequence, query.get_wait()?).await?;
     describe_state_certificate(&context, &certificate).map(mark_immutable)
 }
 

@@ -1,10 +1,37 @@
 //! Events, ranges of blocks, and the cache of hot blocks.
 
 use crate::support::*;
-use certda_core::{Artifact, NetworkId};
+use certda_client::{ReadError, Reader};
+use certda_core::{Artifact, NetworkId, Timestamp};
+use certda_gateway::GatewayConfig;
+use certda_net::{Environment, JobClass, get_system_environment};
+use futures::future::{BoxFuture, join_all};
 use rustix::process::Signal;
 use serde_json::Value;
+use std::sync::Arc;
 use std::time::Duration;
+use tokio::time::sleep;
+
+/// Has a clock that is behind by this duration.
+struct SlowClockEnvironment(Duration);
+
+impl Environment for SlowClockEnvironment {
+    fn now(&self) -> Timestamp {
+        get_system_environment().now() - self.0
+    }
+
+    fn generate_seed(&self) -> [u8; 32] {
+        get_system_environment().generate_seed()
+    }
+
+    fn spawn_task(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn spawn_job(&self, class: JobClass, job: Box<dyn FnOnce() + Send>) {
+        get_system_environment().spawn_job(class, job);
+    }
+}
 
 struct EventStream {
     response: reqwest::Response,
@@ -152,7 +179,7 @@ async fn a_range_has_blocks_of_any_size_and_a_hot_block_is_retrieved_once() {
     }
 
     let reads = (0..20).map(|_| expect_bytes(gateway.get("/v1/apps/{app}/blocks/2")));
-    assert!((futures::future::join_all(reads).await.iter()).all(|bytes| *bytes == frames[2].2));
+    assert!((join_all(reads).await.iter()).all(|bytes| *bytes == frames[2].2));
     gateway
         .wait_for_metric("retrieved_bytes_total", 300_000)
         .await;
@@ -189,6 +216,83 @@ async fn an_unread_range_returns_its_memory_to_a_waiting_read() {
         .begin_request("GET", "/v1/apps/{app}/blocks", "Accept: */*")
         .await;
     gateway.wait_for_metric("buffered_read_bytes", SIZE).await;
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    sleep(Duration::from_secs(1)).await;
     wait_for_status(|| gateway.get("/v1/apps/{app}/blocks/0"), 200).await;
+}
+
+#[tokio::test]
+async fn a_new_stream_of_all_apps_has_the_first_state_of_an_app_with_a_slow_clock() {
+    let network = TestNetwork::start_with("--vote-window 10m");
+    let mut client = network.create_client();
+    client.environment = Arc::new(SlowClockEnvironment(Duration::from_secs(500)));
+    let mut config = GatewayConfig::default();
+    (config.apps.directories).push(network.get_path("apps/app-0"));
+    let mut gateway = network.start_gateway("--app-dir apps/app-0").await;
+    let mut stream = EventStream::open(&gateway, "", "").await;
+    let slow_url = format!("http://{}", spawn_gateway(client, config).await);
+    let url = std::mem::replace(&mut gateway.url, slow_url);
+    expect_json(gateway.put_block(0, "slow clock")).await;
+    gateway.url = url;
+    expect_json(gateway.put_block(1, "correct clock")).await;
+    assert_eq!(stream.read_sequences(1).await, [0]);
+}
+
+#[tokio::test]
+async fn a_hot_block_is_not_served_from_the_cache_after_its_deletion() {
+    let network = TestNetwork::start_with("--retention 15s --vote-window 4s --clock-allowance 1s");
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    let state = expect_json(gateway.put_block(0, "block")).await;
+    let blob_id = get_text(&state, "blob_id");
+    let paths = ["/v1/apps/{app}/blocks/0", &format!("/v1/blobs/{blob_id}")];
+    let reader = Reader::new(network.create_client());
+    wait_until("the deletion of the blob", async || {
+        for path in paths {
+            gateway.get(path).send().await.unwrap();
+        }
+        let result = reader.get_blob(blob_id.parse().unwrap()).await;
+        matches!(result, Err(ReadError::NotFound))
+    })
+    .await;
+    sleep(Duration::from_secs(1)).await;
+    expect_error(gateway.get(paths[1]), 404, "not_found").await;
+    for suffix in ["", "/range-proof?offset=0&length=1"] {
+        let request = gateway.get(&format!("{}{suffix}", paths[0]));
+        let error = expect_error(request, 410, "expired").await;
+        assert_eq!(error["next_sequence"], 1);
+    }
+}
+
+/// The read-ahead meets the larger block while the clients pause for longer than `--timeout`.
+#[tokio::test]
+async fn a_slowly_read_range_continues_at_a_larger_block() {
+    const SMALL_COUNT: u64 = 90;
+    const PAUSE_OFFSET: usize = 20 << 20;
+    let network = TestNetwork::start_with("--max-blob-size 2MiB --quota 1GiB/s");
+    let writer = network.start_gateway("--app-dir apps/app-0").await;
+    for sequence in 0..=SMALL_COUNT {
+        let size = if sequence < SMALL_COUNT {
+            1 << 19
+        } else {
+            2 << 20
+        };
+        expect_json(writer.put_block(sequence, generate_bytes(size))).await;
+    }
+    let gateway = (network.start_gateway("--timeout 5s --client-timeout 10m")).await;
+    let path = format!("/v1/apps/{}/blocks", writer.app_ids[0]);
+    expect_bytes(gateway.get(&format!("{path}/0"))).await;
+    let read_slowly = async || {
+        let mut response = gateway.get(&path).send().await.unwrap();
+        let mut body = Vec::new();
+        while let Some(chunk) = response.chunk().await.unwrap() {
+            if (body.len()..body.len() + chunk.len()).contains(&PAUSE_OFFSET) {
+                sleep(Duration::from_secs(6)).await;
+            }
+            // 20 MB/s, so that the gateway always has the next block.
+            sleep(Duration::from_nanos(50 * chunk.len() as u64)).await;
+            body.extend(chunk);
+        }
+        let last_frame = certda_core::decode(&body[body.len() - 17..]);
+        assert_eq!(last_frame, Ok((3_u8, SMALL_COUNT + 1, 0_u32, 0_u32)));
+    };
+    join_all([(); 3].map(|()| read_slowly())).await;
 }
