@@ -31,6 +31,18 @@ About 60 places read the retention. They ask four different questions, and each 
 - A lock has no epoch, so `is_vote_expired` goes by the amendments' timestamps. A lock from while a longer retention was certified and hidden reads as pending until that retention ends.
 - An app's allowance for repair accumulates for the longest retention that the validator knew at its start. A restart updates it.
 
+## Why `Unavailable` and `Pending` are right there
+
+Neither result asserts anything about the data, while `Expired` is final: a rollup node stops at it, and an audit may excuse the block. The premises are at most f faults, and that a reader cannot know a hidden certificate.
+
+**A blob between its own short promise and an earlier long one.** Validators keep everything until the long retention has passed since they left its epoch, and repair gives up on a blob only once readers may report it as expired.
+So the blob is readable until the reader's expiry time, and plain use never meets `Unavailable` (`a_block_after_a_shorter_retention_is_readable_until_it_is_expired`). It takes an outage or a loss beyond f.
+The reader then cannot tell two histories apart: in one the short certificate is the only one, and in the other the same subject also has a hidden one of the earlier epoch. In the second, `Expired` would pass a broken promise off as an expiry.
+
+**A lock from while a longer retention was hidden.** A lock has no epoch, so the reader cannot tell it from one that was cast in the longer epoch, whose retention has not ended.
+`Pending` says that the header may be certified, and that is true in both histories: the app can post the same bytes and finish it. The cost is a wait, which ends with the longer retention or with the app's next state.
+An epoch in each lock would shorten that wait, and needs a new stored format.
+
 ## Tests
 
 `repair_tests/retention_changes.rs` has 11 scenarios in virtual time, which catch nine mutations. Seeds 380,000 to 381,199 change the retention, and pass.

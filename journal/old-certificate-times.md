@@ -37,3 +37,16 @@ It first sent the three times, which [lost data](bugs/successors-ready-without-i
 - Among validators, all expired copies count as equal. Otherwise a head that under 2f + 1 hold with different timestamps would never reach the others, since it can no longer be completed.
   So an expired certificate may have another expired timestamp than the true one.
 - Three true copies of a head from epochs with different retentions, none on f + 1 validators, may have no median. Reads and takeovers of that app then wait for a liar's answer. No test has met this.
+
+## What leaked keys can still change
+
+The premises: all keys of an old epoch have leaked, f current validators lie or are silent, and messages can be late. The header, and the three times of an unexpired certificate, stay confirmed.
+
+| Field | Why no rule can confirm it | Effect |
+|---|---|---|
+| Signers | Any q votes give a true certificate, so each correct validator can hold another set. A copy with other signers is then as well supported as a true one, and refusing it would block the app for ever | None. No decision uses the signers of an old certificate |
+| Epoch | True copies from two epochs need not be in the order of their timestamps, so no copy may be the median of both | It changes none of the three times. A contract may refuse that copy as `ExpiredEpoch`, and accepts no other statement |
+| Timestamp, once expired | A new validator hears f peers name one timestamp and f another, and the other f are silent. If those are faulty, both are true and no further answer comes. If they are slow, one half may be lying. It must accept a copy in the first case, and cannot tell it from the second | The state is expired with either timestamp, but its date is wrong |
+
+The last one is not harmless. Whoever compares that date with an earlier time can be misled: a start by `since`, and `--from oldest`, which could excuse a block that expired after the audit's first start.
+That takes leaked keys, f liars, and a correct validator that imports the state after its expiry. The only alternative found is to leave such a head unconfirmed, which blocks an honest app's chain.

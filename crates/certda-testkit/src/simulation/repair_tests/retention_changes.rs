@@ -122,6 +122,25 @@ async fn a_shorter_retention_applies_after_the_earlier_promises_also_across_rest
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_block_after_a_shorter_retention_is_readable_until_it_is_expired() {
+    let world = start_with_retention(LONG).await;
+    let (_process, writer) = create_writer(&world);
+    change_retention(&world, Some(SHORT)).await;
+    let certificate = post_block(&writer, 0).await;
+    sleep(2 * SHORT).await;
+    replace_disk(&world, V0).await;
+    let error = loop {
+        assert!(world.read_true_time() < certificate.timestamp + 2 * LONG);
+        match read_block(&world, &certificate).await {
+            Ok(()) => sleep(Duration::from_secs(5)).await,
+            Err(error) => break error,
+        }
+    };
+    assert!(matches!(error, ReadError::Expired { .. }), "{error:?}");
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
 async fn two_changes_in_a_row_keep_the_longest_promise() {
     for retentions in [
         [LONG, MEDIUM, SHORT],
