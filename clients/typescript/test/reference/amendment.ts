@@ -17,7 +17,9 @@ import {
   ED25519_KEY_LENGTH,
   MAX_RETENTION_MS,
   MIN_RETENTION_MS,
-  checkSeats,
+  checkAddress,
+  checkDistinct,
+  checkKeys,
   parseNetworkFile,
   type Committee,
   type Network,
@@ -118,8 +120,12 @@ function checkLists({ validatorCount, quorum }: Network, amendment: Amendment): 
 }
 
 function replaceSeats(previous: Committee, { addresses, seatChanges }: Amendment): Seat[] {
+  const newAddresses = addresses.filter((address) => address !== "");
+  newAddresses.forEach(checkAddress);
+  checkDistinct(newAddresses);
   const seats = previous.seats.map((seat, index) => {
-    const address = addresses[index] ?? "";
+    const newAddress = addresses[index] ?? "";
+    const address = newAddress === "" ? seat.address : newAddress;
     const change = seatChanges.find((change) => change.seat === index);
     if (!change) return { ...seat, address };
     const { identityKey, voteKeyBytes, proofOfPossession } = change;
@@ -130,7 +136,7 @@ function replaceSeats(previous: Committee, { addresses, seatChanges }: Amendment
       voteKey: verifyVoteKey(voteKeyBytes, proofOfPossession),
     };
   });
-  checkSeats(seats);
+  checkKeys(seats);
   return seats;
 }
 

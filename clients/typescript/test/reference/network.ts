@@ -57,7 +57,7 @@ export function parseNetworkFile(text: string): { network: Network; amendments: 
   const { maxBlobBytes, voteWindowMs, clockAllowanceMs, retentionMs } = parseParameters(
     file.fields.parameters,
   );
-  const validators = parseValidators(file.fields.validators);
+  const validators = parseValidators(file.fields.validators, amendments.length > 0);
   const id = hashWithDomain(
     "certda/v1/network",
     adminKey,
@@ -96,7 +96,7 @@ function parseParameters(value: unknown) {
   };
 }
 
-function parseValidators(list: unknown) {
+function parseValidators(list: unknown, hasAmendments: boolean) {
   if (
     !Array.isArray(list) ||
     list.length < MIN_VALIDATOR_COUNT ||
@@ -117,25 +117,30 @@ function parseValidators(list: unknown) {
     );
     return { address, identityKey, voteKeyBytes, voteKey };
   });
-  checkSeats(seats);
+  const addresses = seats.map(({ address }) => address);
+  addresses.forEach(checkAddress);
+  if (!hasAmendments) checkDistinct(addresses);
+  checkKeys(seats);
   return seats;
 }
 
-/** Checks each address, and that no address or key occurs twice. */
-export function checkSeats(seats: readonly Seat[]): void {
+export function checkAddress(address: string): void {
+  const port = /^[\w.:[\]%-]{1,253}:(\d+)$/.exec(address)?.[1];
+  if (!port || Number(port) > 65535) failParsing(`a validator has address ${address}`);
+}
+
+/** Ignores letter case. */
+export function checkDistinct(values: readonly string[]): void {
   const seenValues = new Set<string>();
-  for (const [index, { address, identityKey, voteKeyBytes }] of seats.entries()) {
-    const port = /^[\w.:[\]%-]{1,253}:(\d+)$/.exec(address)?.[1];
-    if (!port || Number(port) > 65535) failParsing(`validator ${index} has address ${address}`);
-    for (const value of [
-      address.toLowerCase(),
-      bytesToHex(identityKey),
-      bytesToHex(voteKeyBytes),
-    ]) {
-      if (seenValues.has(value)) failParsing(`validator ${index} repeats ${value}`);
-      seenValues.add(value);
-    }
+  for (const [index, value] of values.map((value) => value.toLowerCase()).entries()) {
+    if (seenValues.has(value)) failParsing(`validator ${index} repeats ${value}`);
+    seenValues.add(value);
   }
+}
+
+export function checkKeys(seats: readonly Seat[]): void {
+  checkDistinct(seats.map(({ identityKey }) => bytesToHex(identityKey)));
+  checkDistinct(seats.map(({ voteKeyBytes }) => bytesToHex(voteKeyBytes)));
 }
 
 /** A TOML table without unknown fields. Its errors name the table and the field. */
