@@ -35,6 +35,8 @@ struct RecentStates {
     certificates: BTreeMap<u64, Verified<Certificate>>,
     /// The head's sequence at the latest sweep.
     swept_sequence: u64,
+    /// The highest locked sequence at the latest lookup.
+    locked_sequence: Option<u64>,
 }
 
 impl RecentStates {
@@ -70,6 +72,16 @@ impl WatchedApp {
         states.certificates.insert(sequence, certificate);
         states.remove_below(sequence.saturating_sub(MAX_RECENT_STATE_COUNT));
         true
+    }
+
+    pub fn set_locked_sequence(&self, sequence: Option<u64>) {
+        self.states.write().locked_sequence = sequence;
+    }
+
+    /// Whether the latest lookup found a lock that is still above the known head.
+    pub fn has_pending_state(&self) -> bool {
+        let states = self.states.read();
+        states.locked_sequence >= Some(states.get_end_sequence())
     }
 
     pub fn wake_followers(&self) {
@@ -142,7 +154,7 @@ impl AppWatch {
                 let look_up = async || {
                     let _permit = watch.subscription.lookup_permits.acquire().await;
                     let view = watch.reader.get_app(watch.app_id).await?;
-                    watch.subscription.publish_heads(view.head);
+                    watch.subscription.publish_view(watch.app_id, view);
                     Ok(())
                 };
                 watch.app.lookup.get_or_try_init(look_up).await.copied()

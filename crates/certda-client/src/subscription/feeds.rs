@@ -24,6 +24,7 @@ const PAUSE_PER_VALIDATOR: Duration = Duration::from_millis(200);
 const INVALID_ANSWER_PAUSE: Duration = Duration::from_secs(60);
 /// A correct validator answers within 10 s, with or without news.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
+const PENDING_LOOKUP_INTERVAL: Duration = Duration::from_secs(10);
 /// After a pause, the first answer has what the validator verified earlier. Only the second request
 /// expedites its queue, and can overtake a slow leader.
 const ANSWERS_PER_TURN: usize = 2;
@@ -72,11 +73,25 @@ pub(super) async fn run_feeds(reader: &Reader, subscription: &Subscription) {
                     named_ids.remove(&app_id);
                 }
             }
+            if has_all_apps {
+                look_up_pending_apps(reader, subscription).await;
+            }
         };
         tokio::select! {
             biased;
             _ = selections.changed() => {}
             _ = join(follow_selection(reader, subscription, selection), look_up_named_apps) => {}
+        }
+    }
+}
+
+/// Never returns. A state that was pending at its app's lookup can have any age, so a listing of all
+/// apps may omit it. Every state that is voted for after that lookup is recent enough.
+async fn look_up_pending_apps(reader: &Reader, subscription: &Subscription) {
+    loop {
+        sleep(PENDING_LOOKUP_INTERVAL).await;
+        for app_id in subscription.list_pending_apps() {
+            look_up_head(reader, subscription, app_id).await;
         }
     }
 }
@@ -87,7 +102,7 @@ async fn look_up_head(reader: &Reader, subscription: &Subscription, app_id: AppI
         sleep(RETRY_INTERVAL).await;
         return false;
     };
-    subscription.publish_heads(view.head);
+    subscription.publish_view(app_id, view);
     true
 }
 

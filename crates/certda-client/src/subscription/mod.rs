@@ -12,7 +12,7 @@ mod time_search;
 pub use app_watch::AppWatch;
 pub use state_stream::StateEvent;
 
-use crate::Reader;
+use crate::{AppView, Reader};
 use app_watch::WatchedApp;
 use certda_core::{AppId, Certificate, ChangeLog, MAX_QUERY_APP_COUNT, Timestamp, Verified};
 use parking_lot::Mutex;
@@ -162,6 +162,22 @@ impl Subscription {
     /// The sequence after the highest known state of `app_id`.
     fn get_end_sequence(&self, app_id: AppId) -> u64 {
         (self.heads.borrow().apps.get(&app_id)).map_or(0, |app| app.get_end_sequence())
+    }
+
+    /// Records the result of a lookup of `app_id`.
+    fn publish_view(&self, app_id: AppId, view: AppView) {
+        self.publish_heads(view.head);
+        if let Some(app) = self.heads.borrow().apps.get(&app_id) {
+            app.set_locked_sequence(view.highest_locked_sequence);
+        }
+    }
+
+    /// The apps that have a follower, and a state that has been pending since their latest lookup.
+    fn list_pending_apps(&self) -> Vec<AppId> {
+        (self.heads.borrow().apps.iter())
+            .filter(|(_, app)| Arc::strong_count(app) > 1 && app.has_pending_state())
+            .map(|(app_id, _)| *app_id)
+            .collect()
     }
 
     /// `certificates` are accepted states. Returns whether any is above its app's known head.

@@ -307,3 +307,25 @@ async fn a_renewed_state_between_expired_ones_is_delivered() {
         assert_eq!(ranges, [(0, 0, true), (1, 1, false), (2, 3, true)]);
     }
 }
+
+/// The state is stored between the lookup of its app and the first listing, which omits old heads.
+#[tokio::test(start_paused = true)]
+async fn an_old_pending_state_arrives_although_the_subscription_has_all_apps() {
+    for delay_ms in 0..6 {
+        let network = ScriptedNetwork::new(4);
+        let (reader, key) = (network.create_reader(), network.add_app());
+        let header = network.lock_chain(0..4, &key, 1)[0];
+        let hidden = network.certify_subject(Subject::State(header));
+        sleep(Duration::from_secs(120)).await;
+        let _watches =
+            [(); MAX_QUERY_APP_COUNT].map(|()| reader.watch_app(network.add_app().app_id()));
+        let mut events = flatten_batches(reader.follow_states([(key.app_id(), 0)]));
+        let store_state = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            network.update_all(|validator| validator.store_certificate(&hidden));
+        };
+        let (event, ()) = tokio::join!(timeout(2 * TIMEOUT, events.next()), store_state);
+        let expected = Some(StateEvent::State(hidden));
+        assert_eq!(event, Ok(expected), "at {delay_ms} ms");
+    }
+}
