@@ -76,3 +76,9 @@ The table above is from before amendments. With them, in epoch 1:
 - Scanning the bitmap bit by bit in Solidity cost 240,418 gas for 67 signers. Visiting only the absent bits saved 7,756.
 - With amendments the verifier had 24,800 bytes of code, above the limit. 1,000 optimizer runs made an opening cost 250,029 gas; 100,000 runs give 23,219 bytes and 242,294 gas.
 - `viaIR` ended with `std::bad_alloc` after 30 s, so the legacy pipeline compiles the contracts.
+
+## The game
+
+`contracts/test/settlement-game.test.ts` has a dishonest app and one faulty validator of four choose among hiding, revealing, extending, submitting, amendments and expiry. The auditor runs only the manual's commands, on real processes and anvil.
+CI plays six fixed orders and an honest app. 72 random orders settled no invalid block: seeds 1 to 12 and 100 to 131 with an unlimited retention, and seeds 21 to 32 and 41 to 56 with `GAME_RETENTION_SECONDS=40`.
+The faulty validator signs for the app and is otherwise silent. One that lies about its locks, or returns an earlier epoch's certificate, is tested only in the simulation. The game's amendments change no keys.

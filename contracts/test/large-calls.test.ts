@@ -78,8 +78,8 @@ test("the verifier follows an amendment that keeps the most grants", async (cont
   for (const [expected, otherAmendment, otherValues] of [
     ["WrongHash", amendment, flipBit(values, 0)],
     ["WrongHash", amendment, flipBit(values, 8 * size(values) - 1)],
-    // The new admin key, and the last kept grant.
-    ["WrongHash", flipBit(amendment, 8 * 140), values],
+    // A kept grant before the omitted chunks, and the last one.
+    ["WrongHash", flipBit(amendment, 8 * 300), values],
     ["WrongHash", flipBit(amendment, 8 * (size(amendment) - 103)), values],
     ["Malformed", amendment, concat([values, "0x00"])],
     ["Malformed", amendment, concat([values, slice(values, 0, 32)])],
