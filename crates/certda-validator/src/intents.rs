@@ -25,7 +25,7 @@ impl Validator {
         // A submitted head ends intents that the writer would otherwise finish again.
         self.wait_for_submitted_state(account.app_id).await;
         let mut promise = RoundPromise::default();
-        let position = self.record_decision(account, None, |state, records| {
+        let position = self.record_app_decision(account, None, |state, records| {
             records.extend(state.handle_round(round)?.record);
             promise = state.create_round_promise();
             promise.intents.raise_round(round);
@@ -80,10 +80,10 @@ impl Validator {
             records.extend(state.handle_mark(mark)?.record);
             Ok(())
         };
-        let position = match (self.record_decision(&account, None, decide), head) {
+        let position = match (self.record_app_decision(&account, None, decide), head) {
             (Err(Refusal::MissingPredecessor { .. }), Some(head)) => {
                 self.accept_certificate(&account, head, None).await?;
-                self.record_decision(&account, None, decide)?
+                self.record_app_decision(&account, None, decide)?
             }
             (decision, _) => decision?,
         };

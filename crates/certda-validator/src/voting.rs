@@ -117,7 +117,7 @@ impl Validator {
     ) -> Result<LogPosition, Refusal> {
         let key_rank = request.get_key_rank();
         let promise = promise.map(|record| (record, key_rank));
-        let position = self.record_decision(account, promise, |state, records| {
+        let position = self.record_app_decision(account, promise, |state, records| {
             state.check_key(key_rank)?;
             match request {
                 VerifiedRequest::Intent(intent) => {
@@ -162,10 +162,30 @@ impl Validator {
     /// Runs `decide` and appends its records, as one step. `promise` is kept even if the vote is
     /// refused: the others may certify the blob, and repair would cost `k` times more. It comes with
     /// the rank of its key. That of an ended key is not kept, since it would be a claim (S20).
+    pub(crate) fn record_app_decision(
+        &self,
+        account: &AppAccount,
+        promise: Option<(Record, KeyRank)>,
+        decide: impl FnOnce(&AppState, &mut Vec<Record>) -> Result<(), Refusal>,
+    ) -> Result<LogPosition, Refusal> {
+        self.append_decision(account, promise, SpaceClass::Vote, decide)
+    }
+
+    /// [`Self::record_app_decision`] for a peer's completion, which a full disk must not keep unresolved.
     pub(crate) fn record_decision(
         &self,
         account: &AppAccount,
         promise: Option<(Record, KeyRank)>,
+        decide: impl FnOnce(&AppState, &mut Vec<Record>) -> Result<(), Refusal>,
+    ) -> Result<LogPosition, Refusal> {
+        self.append_decision(account, promise, SpaceClass::Completion, decide)
+    }
+
+    fn append_decision(
+        &self,
+        account: &AppAccount,
+        promise: Option<(Record, KeyRank)>,
+        class: SpaceClass,
         decide: impl FnOnce(&AppState, &mut Vec<Record>) -> Result<(), Refusal>,
     ) -> Result<LogPosition, Refusal> {
         let (promise, key_rank) = promise.unzip();
@@ -188,7 +208,7 @@ impl Validator {
         let has_records = !encoded.is_empty();
         let position = self
             .log
-            .append_encoded(&mut guard, encoded, &records, SpaceClass::Vote)?;
+            .append_encoded(&mut guard, encoded, &records, class)?;
         drop(guard);
         if decision.is_err() && has_records {
             // No vote waits for this commit, but readers see only committed records.

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::simulation::disk_check::find_absent_fragment;
-use crate::simulation::faults::take_backup;
+use crate::simulation::faults::{count_used_bytes, take_backup};
 use certda_store::{Disk, MemoryDisk};
 
 fn get_disk(world: &World, index: ValidatorIndex) -> MemoryDisk {
@@ -292,4 +292,29 @@ async fn within_the_vote_window_of_a_rollback_a_ready_validator_has_what_it_sign
 async fn after_a_rollback_to_before_its_first_start_a_validator_is_ready_without_its_blob() {
     let [_, answer] = read_blob_within_the_vote_window_of_a_rollback(true).await;
     assert_eq!(answer, FragmentAnswer::CatchingUp);
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_disks_complete_an_unfinished_write_so_that_a_peer_becomes_ready() {
+    let world = start_custom_network(4, &[], None).await;
+    let (app, holders) = (create_app(&world), to_indexes(&[1, 2]));
+    let chain = app.create_chain(None, 1, 1.0);
+    assert!(app.propose_blob(&chain[0], &holders).await.is_none());
+    for index in to_indexes(&[1, 2, 3]) {
+        // Less is free than the headroom, which is a sixteenth of the disk.
+        let disk = get_disk(&world, index);
+        disk.set_file_content("other", vec![0; 16 << 20]);
+        disk.set_capacity(Some(count_used_bytes(&disk) + (900 << 10)));
+    }
+    sleep(Duration::from_secs(2)).await;
+    let status = world.cluster.lock().get_node(holders[1]).get_status();
+    assert!(!status.unwrap().accepts_writes);
+    restart_target(&world);
+    sleep(Duration::from_secs(1)).await;
+    wait_until_ready(&world).await;
+    assert!(list_holders(&world, chain[0].header.blob_id).await.len() >= 3);
+    for index in world.scenario.list_honest() {
+        get_disk(&world, index).set_capacity(None);
+    }
+    finish_test(&world);
 }
