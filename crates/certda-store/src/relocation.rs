@@ -3,6 +3,7 @@
 //! Repair appends old fragments between new writes, and a segment expires with its latest record. A
 //! refilled validator would thus keep twice its data. So the live records of such a segment are
 //! appended again, after which it is dropped like an expired one. See journal/relocation.md.
+//! The same frees a segment that has returned after repair replaced much of it.
 
 use crate::index::Index;
 use crate::log::{Location, SegmentId, writer::MAX_BACKLOG_RECORD_COUNT};
@@ -75,7 +76,12 @@ impl Store {
         }
         let mut relocation = self.relocation.lock();
         let max_copy_bytes = self.measure_copy_space(&relocation)?;
-        let find_segment = |index: &Index| index.find_mixed_segment(max_copy_bytes);
+        // A replaced segment is usually on another disk, so its copies get none of the headroom.
+        let max_replaced_copy_bytes = self.log.get_remaining_bytes() / 2;
+        let find_segment = |index: &Index| {
+            (index.find_mixed_segment(max_copy_bytes))
+                .or_else(|| index.find_replaced_segment(max_replaced_copy_bytes))
+        };
         // After an error the scan starts again, so that it can skip no record.
         let scan = match relocation.scan.take() {
             Some(scan) => Some(self.confirm_copies(scan)?),
@@ -104,6 +110,9 @@ impl Store {
             self.peek_index(|index| find_intact_run(index, segment_id, offset..u32::MAX))
         else {
             self.update_index(|index| {
+                if index.horizon_decrease_count == scan.horizon_decrease_count {
+                    index.release_replaced_segment(segment_id);
+                }
                 let segment = index.segments.get(&segment_id);
                 if index.horizon_decrease_count == scan.horizon_decrease_count
                     && index.late_promise_count == scan.late_promise_count

@@ -68,7 +68,7 @@ impl Validator {
 
     pub(crate) async fn run_relocation(self: Arc<Self>) {
         let mut next_step_at = Instant::now() + self.compute_phase_offset(CHECKPOINT_INTERVAL);
-        while self.network.has_expiry() {
+        while self.network.has_expiry() || self.store.count_segment_directories() > 0 {
             sleep_until(next_step_at).await;
             let started_at = Instant::now();
             let result = self.relocate_records().await;

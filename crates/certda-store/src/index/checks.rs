@@ -91,6 +91,9 @@ impl Index {
         };
         let (segment_id, range) = (location.segment_id, location.offset..location.compute_end());
         let removal = self.update_segment(segment_id, |segment| segment.remove_damage(&range));
+        if removal.is_some() && !is_needed && record.get_timestamp().is_some() {
+            self.add_replaced_record(location);
+        }
         if removal.is_none() || !is_needed {
             return Ok(());
         }

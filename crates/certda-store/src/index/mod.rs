@@ -7,6 +7,7 @@ mod blobs;
 mod certificates;
 mod checks;
 mod cleanup;
+mod duplicates;
 mod expiry_filter;
 pub(crate) mod keys;
 mod moved_segments;
@@ -67,6 +68,8 @@ pub(crate) struct Index {
     pub checks: PendingChecks,
     /// Where the pass over the damaged ranges resumes.
     pub recheck_position: (SegmentId, u32),
+    /// The bytes of each segment that those passes found readable, and replaced by repair.
+    replaced_bytes: BTreeMap<SegmentId, u64>,
     pub segments: BTreeMap<SegmentId, SegmentInfo>,
     moved_segments: BTreeMap<SegmentId, MovedSegment>,
     /// Tells this log from another in the markers of segment directories. `None` if it never had one.
@@ -114,6 +117,7 @@ impl Index {
             progress: Progress::default(),
             checks: PendingChecks::default(),
             recheck_position: (0, 0),
+            replaced_bytes: BTreeMap::new(),
             segments: BTreeMap::new(),
             moved_segments: BTreeMap::new(),
             log_id: None,

@@ -208,6 +208,43 @@ fn a_directory_that_returns_needs_no_repair_and_an_empty_mount_point_gets_no_fil
 }
 
 #[test]
+fn what_repair_has_replaced_is_freed_once_its_directory_has_returned() {
+    for repaired_percent in [0, 50, 100] {
+        let (scenario, store) = Scenario::start();
+        let (directory, lost) = (&scenario.directories[0], scenario.list_blocks_in_first());
+        let (snapshot, stored_bytes) = (
+            directory.take_snapshot(),
+            store.get_statistics().stored_bytes,
+        );
+        directory.wipe();
+        store.check_directory(0);
+        scenario.assert_lost(&store, &lost);
+        let is_repaired = |(index, _): &(usize, &Block)| index % 2 * 50 < repaired_percent;
+        for (_, block) in lost.iter().enumerate().filter(is_repaired) {
+            commit_records(&store, &block.to_records());
+            maintain_at(&store, 100);
+        }
+        directory.roll_back(&snapshot);
+        store.check_directory(0);
+        assert!(store.recheck_damage(u64::MAX).unwrap());
+        assert_eq!(store.prepare_relocation(), Ok(None));
+        store.mark_restored(|| true).unwrap();
+        while let Some(copies) = store.prepare_relocation().unwrap() {
+            commit_records(&store, &copies);
+        }
+        store.flush().unwrap();
+        run_transfers(&store);
+        assert!(store.get_statistics().stored_bytes < stored_bytes / 100 * 102);
+        let disks = scenario.directories.iter().chain([&scenario.disk]);
+        let file_count: usize = disks.map(count_segment_files).sum();
+        assert_eq!(file_count as u64, store.get_statistics().segment_count);
+        scenario.assert_complete(&store);
+        drop(store);
+        scenario.assert_complete(&scenario.fixture.open_intact());
+    }
+}
+
+#[test]
 fn a_rolled_back_directory_loses_only_its_later_segments() {
     let (mut scenario, store) = Scenario::start();
     let earlier_count = scenario.list_blocks_in_first().len();
