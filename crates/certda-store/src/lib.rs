@@ -23,6 +23,7 @@ mod migration;
 mod phase;
 mod probe;
 mod reads;
+mod recovery_file;
 mod relocation;
 mod replay;
 mod reserve_file;
@@ -32,6 +33,7 @@ mod scratch;
 mod scrub;
 mod space;
 mod store;
+mod synced_count;
 mod types;
 mod uncertified;
 mod unlisted_segments;
@@ -39,7 +41,7 @@ mod unlisted_segments;
 pub use disk::{
     Changes, Disk, DiskFile, DiskSnapshot, DiskSpace, ExpiryFilter, FileIdentity, KeyValue,
     KeyValueIndex, MemoryDisk, SegmentDirectory, StallTimeouts, open_data_directory,
-    open_directory,
+    open_directory, open_validator_directory,
 };
 pub use early_expiry::EarlyExpiredCertificate;
 pub use epoch_file::EpochFile;
@@ -47,6 +49,7 @@ pub use error::StoreError;
 pub use log::encoded_record::EncodedRecord;
 pub use log::space_limits::SpaceClass;
 pub use phase::Phase;
+pub use recovery_file::RecoveryFile;
 pub use scratch::ScratchFile;
 pub use store::Store;
 pub use types::*;

@@ -10,13 +10,14 @@ use crate::index_origin::check_index_origin;
 use crate::log::frame::{FRAME_HEADER_BYTES, FrameHeader};
 use crate::log::scanner::{ScannedRange, Scanner};
 use crate::log::segment::{
-    EXPIRED_FILE_BYTES, SEGMENT_HEADER_BYTES, SegmentInfo, compute_salt, decode_salt,
-    format_segment_name, format_tombstone_name, is_own_salt, measure_segment, parse_file_name,
+    EXPIRED_FILE_BYTES, SEGMENT_HEADER_BYTES, SegmentInfo, decode_salt, format_segment_name,
+    format_tombstone_name, is_own_salt, measure_segment, parse_file_name, recover_salt,
 };
 use crate::log::writer::MAX_BACKLOG_RECORD_COUNT;
 use crate::log::{CommittedRecord, FrameCounts, Location, RecordSummary, SegmentId};
 use crate::mark::{Mark, Owner};
 use crate::migration::{convert_record, convert_uncertified_list};
+use crate::synced_count::SyncedCount;
 use crate::unlisted_segments::index_unlisted_segment;
 use certda_core::{BlobHeader, Codec, Network, Record, RetentionSchedule, Timestamp};
 use std::{collections::BTreeSet, io, mem};
@@ -94,7 +95,7 @@ struct Loss {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Cause {
-    /// Harmless, unless a later group proves that the records had been synced.
+    /// Harmless, unless a later group or the synced count proves that the records had been synced.
     TornWrite,
     Damage,
 }
@@ -170,6 +171,7 @@ impl Replay<'_> {
             self.index.count_damage();
             self.report_lock_loss(segment_id, "ends in damaged records");
         }
+        self.check_synced_count()?;
         if self.index.damage_count == 0 && !self.torn_losses.is_empty() {
             (self.group_votes.iter()).try_for_each(|vote| self.index.withdraw_torn_vote(vote))?;
         }
@@ -189,7 +191,6 @@ impl Replay<'_> {
         if !file_length.is_multiple_of(BLOCK_BYTES as u64) {
             self.report_lock_loss(segment_id, "is truncated");
         }
-        let file_salt = compute_salt(file, segment_id)?;
         let indexed_salt = self
             .index
             .segments
@@ -198,7 +199,8 @@ impl Replay<'_> {
         let segment_header = file.read_range(0, SEGMENT_HEADER_BYTES as usize)?;
         let salt = decode_salt(&segment_header, self.owner, segment_id)?
             .or(indexed_salt)
-            .unwrap_or(file_salt);
+            .or(self.files.get_moved_salt(segment_id))
+            .map_or_else(|| recover_salt(file, segment_id), Ok)?;
         let is_original = self.mark.has_lost_birth_times || is_own_salt(file, segment_id, salt)?;
         if !is_original || indexed_salt.is_some_and(|indexed| indexed != salt) {
             self.report_lock_loss(segment_id, "was copied or restored from a backup");
@@ -313,9 +315,26 @@ impl Replay<'_> {
         let is_in_earlier_group = |loss: &Loss| {
             header.counts.record_count.wrapping_sub(loss.record_count) > header.group_index.into()
         };
-        if self.torn_losses.first().is_some_and(is_in_earlier_group) {
+        self.confirm_losses(is_in_earlier_group)
+    }
+
+    /// No later group can show that the last ones were synced.
+    fn check_synced_count(&mut self) -> io::Result<()> {
+        let synced_count = SyncedCount::read(self.disk)?;
+        self.confirm_losses(|loss| synced_count.exceeds(loss.record_count))?;
+        if synced_count.exceeds(self.counts.record_count) {
+            self.index.count_damage();
+            let segment_id = self.index.progress.cursor.segment_id;
+            self.report_lock_loss(segment_id, "has lost its last synced records");
+        }
+        Ok(())
+    }
+
+    /// Counts as damage what looked like a torn write, and `was_synced`.
+    fn confirm_losses(&mut self, was_synced: impl Fn(&Loss) -> bool) -> io::Result<()> {
+        if self.torn_losses.first().is_some_and(&was_synced) {
             for loss in mem::take(&mut self.torn_losses) {
-                let cause = if is_in_earlier_group(&loss) {
+                let cause = if was_synced(&loss) {
                     Cause::Damage
                 } else {
                     Cause::TornWrite

@@ -155,7 +155,7 @@ impl Store {
 }
 
 /// Reads like `DiskFile::read_range`. A block that fails reads as zeros, and its offset goes into `bad_blocks`.
-fn read_each_block(
+pub(crate) fn read_each_block(
     file: &dyn DiskFile,
     offset: u64,
     length: usize,

@@ -12,6 +12,7 @@ use crate::relocation::Relocation;
 use crate::replay::recover_index;
 use crate::retention::Retention;
 use crate::scratch::{ScratchFiles, remove_scratch_files};
+use crate::synced_count::SyncedCountWriter;
 use crate::{
     Disk, EarlyExpiredCertificate, EncodedRecord, FragmentInfo, LogPosition, OpenedStore,
     SpaceClass, StoreError, StoreStatistics, index::Index,
@@ -109,6 +110,9 @@ impl Store {
     ) -> Result<OpenedStore, StoreError> {
         check_marker_absent(&*disk)?;
         let mut mark = Mark::load(&*disk, owner)?;
+        if let Some(file) = disk.get_recovery_file() {
+            file.check_mark(owner, &mut mark)?;
+        }
         remove_scratch_files(&*disk)?;
         remove_temporary_files(&*disk)?;
         let files = SegmentFiles::open(disk.clone(), owner);
@@ -149,6 +153,9 @@ impl Store {
         let marker =
             CommitMarker::replace_markers(&store.disk, &mut store.mark.lock(), record_count)?;
         store.log.set_commit_marker(marker);
+        let synced_count =
+            SyncedCountWriter::open(store.disk.clone(), &mut store.mark.lock(), record_count)?;
+        store.log.set_synced_count_writer(synced_count);
         // This stamps each directory before the first vote.
         (0..store.count_segment_directories()).for_each(|index| store.check_directory(index));
         Ok(OpenedStore {
@@ -174,6 +181,9 @@ impl Store {
     pub fn clear_lock_loss(&self, recovered_until: Timestamp) -> Result<(), StoreError> {
         self.lock_index(|index| index.progress.is_restored = false);
         self.run_with_reserve(|| self.flush())?;
+        if let Some(file) = self.disk.get_recovery_file() {
+            file.record_recovery(self.owner, recovered_until)?;
+        }
         let mut mark = self.mark.lock();
         (mark.lock_loss, mark.is_saved) = (None, false);
         mark.recovered_until = recovered_until;

@@ -8,7 +8,7 @@ use crate::envelope::read_version;
 use crate::index::Index;
 use crate::log::scanner::{ScannedRange, Scanner};
 use crate::log::segment::{
-    SEGMENT_HEADER_BYTES, SegmentInfo, compute_salt, decode_salt, is_own_salt,
+    SEGMENT_HEADER_BYTES, SegmentInfo, decode_salt, is_own_salt, recover_salt,
 };
 use crate::log::writer::MAX_BACKLOG_RECORD_COUNT;
 use crate::log::{Location, RecordSummary, SegmentId};
@@ -32,7 +32,8 @@ pub(crate) fn index_unlisted_segment(
     file.sync_data()?;
     let segment_header = file.read_range(0, SEGMENT_HEADER_BYTES as usize)?;
     let salt = decode_salt(&segment_header, owner, segment_id)?
-        .unwrap_or(compute_salt(&*file, segment_id)?);
+        .or(files.get_moved_salt(segment_id))
+        .map_or_else(|| recover_salt(&*file, segment_id), Ok)?;
     let is_restored = mark.lock_loss.is_some()
         || !(files.is_placed(segment_id) || is_own_salt(&*file, segment_id, salt)?);
     index.add_segment(segment_id, SegmentInfo::new(salt, 0));

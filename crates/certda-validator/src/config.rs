@@ -29,6 +29,8 @@ pub struct ValidatorConfig {
     /// Former segment directories, whose segments move to the others.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub retiring_directories: Vec<PathBuf>,
+    /// Records the last recovery outside the data directory. By default, `key` with `.recovery` appended.
+    pub recovery_file: Option<PathBuf>,
     /// By default, all interfaces at the port that the network file gives: only those of IPv4 if
     /// it gives an IPv4 address, or if the host has no IPv6.
     pub listen: Option<SocketAddr>,
@@ -76,6 +78,7 @@ impl ValidatorConfig {
         ]
         .into_iter()
         .chain(listed_fields)
+        .chain((config.recovery_file.as_mut()).map(|field| ("recovery_file", field)))
         {
             if field.as_os_str().is_empty() {
                 return Err(FileError::new(

@@ -14,7 +14,9 @@ use certda_net::{
     JobClass, Service, SharedEnvironment, create_following_pool, get_aborting_environment,
     limit_retained_memory, release_free_memory, wait_before_polling,
 };
-use certda_store::{Disk, SegmentDirectory, Store, open_data_directory, open_directory};
+use certda_store::{
+    Disk, RecoveryFile, SegmentDirectory, Store, open_directory, open_validator_directory,
+};
 use futures::FutureExt;
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
@@ -38,11 +40,13 @@ pub fn initialize_validator(config: &ValidatorConfig) -> Result<(), StartError> 
     if network.epoch() != Epoch::FIRST {
         return Err(StartError::LateInitialization(network.epoch()));
     }
-    Ok(Store::initialize(
-        &*open_directory(&config.data_directory)?,
-        &network,
-        index,
-    )?)
+    Store::initialize(&*open_directory(&config.data_directory)?, &network, index)?;
+    Ok(get_recovery_file(config).remove()?)
+}
+
+fn get_recovery_file(config: &ValidatorConfig) -> RecoveryFile {
+    let get_default = || config.key.with_added_extension("recovery");
+    RecoveryFile(config.recovery_file.clone().unwrap_or_else(get_default))
 }
 
 /// Marks the existing directory `path`, so that the validator can tell it from an empty mount point.
@@ -61,9 +65,10 @@ fn open_disk(config: &ValidatorConfig) -> Result<Arc<dyn Disk>, StartError> {
     let retiring = config.retiring_directories.iter().map(|path| (path, true));
     let directories = (active.chain(retiring))
         .map(|(path, is_retiring)| SegmentDirectory::from_path(path, is_retiring));
-    Ok(open_data_directory(
+    Ok(open_validator_directory(
         &config.data_directory,
         directories.collect(),
+        Some(get_recovery_file(config)),
     )?)
 }
 

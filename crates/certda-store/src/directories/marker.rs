@@ -1,10 +1,11 @@
 //! The file that tells a segment directory from an empty mount point, and from another validator's.
 
-use crate::disk::{BLOCK_BYTES, Disk};
+use crate::disk::{BLOCK_BYTES, Disk, SECTOR_BYTES};
 use crate::envelope::{seal_value, unseal_value};
 use crate::error::{allow_missing, report_absent_directory};
 use crate::index::Index;
 use crate::log::SegmentId;
+use crate::log::segment::{compute_salt, is_own_salt};
 use crate::mark::{MARK_FILE, Mark, Owner};
 use crate::{Store, StoreError};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,6 +14,8 @@ use std::io;
 
 const MARKER_FILE: &str = "segment-directory";
 const TEMPORARY_MARKER_FILE: &str = "segment-directory.tmp";
+/// A second envelope here holds a hash of the marker file's own identity.
+const IDENTITY_OFFSET: usize = SECTOR_BYTES;
 
 /// The log that last used a directory, and a segment that a checkpoint of that log had reached.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,10 +61,22 @@ pub(super) fn write_marker(
     stamp: Option<LogStamp>,
 ) -> io::Result<()> {
     let mut file = disk.create_file(TEMPORARY_MARKER_FILE)?;
-    file.write_blocks(0, &[&seal_value(&(owner, stamp))])?;
+    let mut marker = seal_value(&(owner, stamp));
+    marker.resize(IDENTITY_OFFSET, 0);
+    file.write_blocks(0, &[&marker, &seal_value(&compute_salt(&*file, 0)?)])?;
     file.sync_all()?;
     disk.rename_file(TEMPORARY_MARKER_FILE, MARKER_FILE)?;
     disk.sync_directory()
+}
+
+/// Whether the directory's files were copied since its last stamp. A marker of release 0.3.0 cannot tell.
+pub(super) fn is_directory_copied(disk: &dyn Disk) -> io::Result<bool> {
+    let file = disk.open_file(MARKER_FILE)?;
+    let bytes = file.read_range(IDENTITY_OFFSET as u64, SECTOR_BYTES)?;
+    match unseal_value(&bytes, MARKER_FILE)? {
+        Some(identity_hash) => Ok(!is_own_salt(&*file, 0, identity_hash)?),
+        None => Ok(false),
+    }
 }
 
 pub(crate) fn is_directory_readable(disk: &dyn Disk, owner: Owner) -> bool {

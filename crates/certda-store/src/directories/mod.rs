@@ -21,10 +21,10 @@ use crate::error::{
 };
 use crate::index::Index;
 use crate::log::SegmentId;
-use crate::log::segment::{format_segment_name, parse_file_name};
+use crate::log::segment::{SEGMENT_HEADER_BYTES, format_segment_name, parse_file_name};
 use crate::mark::{Mark, Owner};
 use crate::{DirectoryStatistics, Store};
-use marker::read_marker;
+use marker::{is_directory_copied, read_marker};
 use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, sync::Arc};
@@ -140,6 +140,9 @@ impl SegmentFiles {
         for (directory_index, directory) in self.directories.iter().enumerate() {
             let mut is_ahead = (directory.initial_stamp).is_some_and(|stamp| !stamp.matches(index));
             let disk = directory.disk.lock().clone();
+            // A copy may have dropped or zeroed bytes. One without its marker has no stamp.
+            let needs_verification = directory.initial_stamp.is_none()
+                || (disk.as_deref()).is_some_and(|disk| is_directory_copied(disk).unwrap_or(true));
             let files = disk.and_then(|disk| repeat_after_error(|| list_moved_files(&*disk)).ok());
             for (segment_id, salt) in files.unwrap_or_default() {
                 let is_current = match index.segments.get(&segment_id) {
@@ -149,6 +152,9 @@ impl SegmentFiles {
                 is_ahead |= is_current && segment_id >= index.progress.cursor.segment_id;
                 if is_current && segment_ids.insert(segment_id) {
                     index.mark_moved(segment_id, salt);
+                    if needs_verification {
+                        index.schedule_segment_verification(segment_id, SEGMENT_HEADER_BYTES);
+                    }
                     let placement = Placement {
                         directory_index,
                         salt,
@@ -169,6 +175,11 @@ impl SegmentFiles {
 
     fn get_placement(&self, segment_id: SegmentId) -> Option<Placement> {
         self.placements.read().get(&segment_id).copied()
+    }
+
+    /// The salt in the name of a file in a segment directory.
+    pub fn get_moved_salt(&self, segment_id: SegmentId) -> Option<u64> {
+        Some(self.get_placement(segment_id)?.salt)
     }
 
     /// Whether the segment's file is in a segment directory.

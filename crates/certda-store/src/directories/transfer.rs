@@ -6,12 +6,14 @@
 use super::marker::read_marker;
 use super::{Placement, format_moved_name};
 use crate::Store;
-use crate::disk::{Disk, DiskFile, DiskSpace, to_usize};
-use crate::error::allow_missing;
+use crate::disk::{BLOCK_BYTES, Disk, DiskFile, DiskSpace, to_usize};
+use crate::error::{allow_missing, is_absent, is_transient};
 use crate::index::Index;
 use crate::log::SegmentId;
 use crate::log::segment::{SegmentInfo, format_segment_name, round_up_to_block};
+use crate::run_check::{find_intact_run, read_each_block};
 use crate::space::compute_headroom_bytes;
+use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::{io, sync::Arc};
 
@@ -33,6 +35,8 @@ pub(super) struct Worker {
     transfer: Option<Transfer>,
     /// Segments whose transfer failed. They are tried again once no other is left.
     skipped_ids: BTreeSet<SegmentId>,
+    /// Segments with a block that could not be read. They wait until repair has replaced its records.
+    unreadable_ids: BTreeSet<SegmentId>,
     problem: Option<String>,
     remaining_check_count: u32,
     has_removed_temporary_files: bool,
@@ -129,7 +133,13 @@ impl Store {
             return Ok(worker.transfer.is_some());
         };
         let length = STEP_BYTES.min(transfer.length - transfer.offset);
-        let bytes = (transfer.source).read_range(transfer.offset, to_usize(length))?;
+        let Some(bytes) = self.read_source(&transfer, to_usize(length))? else {
+            worker.unreadable_ids.insert(transfer.segment_id);
+            worker.skipped_ids.insert(transfer.segment_id);
+            worker.remaining_check_count = RETRY_CHECK_COUNT;
+            self.cancel_transfer(directory_index, worker);
+            return Ok(false);
+        };
         if bytes.len() as u64 != length {
             let name = format_segment_name(transfer.segment_id);
             return Err(io::Error::other(format!("{name} was truncated")));
@@ -143,8 +153,33 @@ impl Store {
         transfer.target.sync_all()?;
         self.finish_transfer(directory_index, disk, transfer.segment_id, transfer.salt)?;
         self.files.claims.lock().remove(&directory_index);
+        worker.unreadable_ids.remove(&transfer.segment_id);
         worker.problem = None;
         Ok(true)
+    }
+
+    /// Reads an unreadable block as zeros once repair has replaced its records. Until then the block may
+    /// hold the last copy and become readable again, so this reports the error and returns `None`.
+    fn read_source(&self, transfer: &Transfer, length: usize) -> io::Result<Option<Bytes>> {
+        let error = match transfer.source.read_range(transfer.offset, length) {
+            Err(error) if !is_transient(&error) && !is_absent(&error) => error,
+            result => return result.map(Some),
+        };
+        let (segment_id, mut bad_blocks) = (transfer.segment_id, BTreeSet::new());
+        let bytes = read_each_block(&*transfer.source, transfer.offset, length, &mut bad_blocks)?;
+        let (intact_run, is_restored) = self.peek_index(|index| {
+            let intact_run = bad_blocks.iter().find_map(|offset| {
+                let range = [*offset, offset + BLOCK_BYTES as u64];
+                let [start, end] = range.map(|bound| u32::try_from(bound).unwrap_or(u32::MAX));
+                find_intact_run(index, segment_id, start..end)
+            });
+            (intact_run, index.progress.is_restored)
+        });
+        if let Some(run) = intact_run {
+            self.report_read_error(segment_id, run.range.start, &error);
+            return Ok(None);
+        }
+        Ok((is_restored || bad_blocks.is_empty()).then_some(bytes))
     }
 
     fn start_transfer(
@@ -174,6 +209,7 @@ impl Store {
             let mut claims = self.files.claims.lock();
             let is_free = |segment_id| {
                 !worker.skipped_ids.contains(&segment_id)
+                    && (index.progress.is_restored || !worker.unreadable_ids.contains(&segment_id))
                     && !claims.values().any(|claimed| *claimed == segment_id)
             };
             let source_index = is_retiring.then_some(directory_index);

@@ -7,8 +7,8 @@ use super::{
     BLOCK_BYTES, Disk, DiskFile, DiskSpace, FileIdentity, KeyValueIndex, SegmentDirectory,
     StallTimeouts, to_usize,
 };
-use crate::StoreError;
 use crate::error::{allow_missing, is_read_only, report_absent_directory};
+use crate::{RecoveryFile, StoreError};
 use bytes::Bytes;
 use rustix::io::Errno;
 use std::fs::{self, File, TryLockError};
@@ -41,6 +41,15 @@ pub fn open_data_directory(
     path: &Path,
     segment_directories: Vec<SegmentDirectory>,
 ) -> Result<Arc<dyn Disk>, StoreError> {
+    open_validator_directory(path, segment_directories, None)
+}
+
+/// [`open_data_directory`], compared with `recovery_file` at each start.
+pub fn open_validator_directory(
+    path: &Path,
+    segment_directories: Vec<SegmentDirectory>,
+    recovery_file: Option<RecoveryFile>,
+) -> Result<Arc<dyn Disk>, StoreError> {
     // lsm-tree resolves its default relative path even if it is given another, and panics if it cannot.
     std::env::current_dir().map_err(|error| {
         StoreError::Failed(format!("cannot resolve the working directory: {error}"))
@@ -48,6 +57,7 @@ pub fn open_data_directory(
     let directory = create_directory(path).map_err(describe_error("open", path))?;
     let mut disk = DirectoryDisk::lock(path, directory, "data directory")?;
     disk.segment_directories = segment_directories;
+    disk.recovery_file = recovery_file;
     Ok(Arc::new(disk))
 }
 
@@ -87,7 +97,7 @@ fn create_directory(path: &Path) -> io::Result<File> {
 }
 
 /// Adds the operation and path to an error, and gives a lack of descriptors or memory its own kind.
-pub(super) fn describe_error(operation: &str, path: &Path) -> impl Fn(io::Error) -> io::Error {
+pub(crate) fn describe_error(operation: &str, path: &Path) -> impl Fn(io::Error) -> io::Error {
     move |error| {
         let kind = match Errno::from_io_error(&error) {
             Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM) => io::ErrorKind::ResourceBusy,
@@ -119,6 +129,7 @@ struct DirectoryDisk {
     /// The device and inode that `path` must still lead to.
     required_identity: Option<(u64, u64)>,
     segment_directories: Vec<SegmentDirectory>,
+    recovery_file: Option<RecoveryFile>,
 }
 
 impl Drop for DirectoryDisk {
@@ -137,6 +148,7 @@ impl DirectoryDisk {
                 segment_bytes: compute_segment_bytes(measure_space(path)?.total_bytes),
                 required_identity: None,
                 segment_directories: Vec::new(),
+                recovery_file: None,
             }),
             Err(TryLockError::WouldBlock) => Err(io::Error::other(format!(
                 "{role} {} is in use by another process",
@@ -303,6 +315,10 @@ impl Disk for DirectoryDisk {
     fn list_segment_directories(&self) -> Vec<SegmentDirectory> {
         self.segment_directories.clone()
     }
+
+    fn get_recovery_file(&self) -> Option<&RecoveryFile> {
+        self.recovery_file.as_ref()
+    }
 }
 
 /// Reads and writes whole aligned blocks, so it works with and without `O_DIRECT`.
@@ -375,6 +391,11 @@ impl DiskFile for DirectFile {
             }
         }
         Ok(())
+    }
+
+    fn enable_page_cache(&self) -> io::Result<()> {
+        rustix::fs::fcntl_setfl(&self.file, rustix::fs::OFlags::empty())
+            .map_err(|error| describe_error("configure", &self.path)(error.into()))
     }
 
     fn allocate_space(&self, length: u64) -> io::Result<()> {

@@ -12,13 +12,15 @@ mod merge_filter;
 mod table_check;
 mod threads;
 
-pub use directory::{open_data_directory, open_directory};
+pub(crate) use directory::describe_error;
+pub use directory::{open_data_directory, open_directory, open_validator_directory};
 pub use identity::FileIdentity;
 pub(crate) use lsm_index::BATCH_OVERHEAD_BYTES;
 pub use memory::MemoryDisk;
 pub use memory_faults::DiskSnapshot;
 pub use threads::StallTimeouts;
 
+use crate::RecoveryFile;
 use bytes::Bytes;
 use std::{collections::BTreeMap, io, sync::Arc};
 
@@ -74,6 +76,10 @@ pub trait Disk: Send + Sync + 'static {
     fn list_segment_directories(&self) -> Vec<SegmentDirectory> {
         Vec::new()
     }
+    /// That of the validator that runs on this data directory.
+    fn get_recovery_file(&self) -> Option<&RecoveryFile> {
+        None
+    }
     /// Called on a segment directory once the store is open, and its readers share their threads.
     fn shorten_read_timeout(&self) {}
 }
@@ -84,6 +90,10 @@ pub trait DiskFile: Send + Sync {
     /// Writes the concatenation of `parts`, and zeros up to the next multiple of 4,096 bytes.
     /// `offset` is such a multiple.
     fn write_blocks(&mut self, offset: u64, parts: &[&[u8]]) -> io::Result<()>;
+    /// Later writes return without waiting for the disk.
+    fn enable_page_cache(&self) -> io::Result<()> {
+        Ok(())
+    }
     /// Extends the file with zeros to at least `length`, if the file system can reserve space.
     fn allocate_space(&self, length: u64) -> io::Result<()>;
     fn set_length(&self, length: u64) -> io::Result<()>;

@@ -1,12 +1,13 @@
 //! A segment file's name and header, and what the index keeps about it.
 
+use super::frame::FrameHeader;
 use super::{Location, SegmentId};
 use crate::disk::{BLOCK_BYTES, Disk, DiskFile};
 use crate::envelope::{seal_value, unseal_value};
 use crate::error::{allow_missing, is_disk_full};
 use crate::mark::Owner;
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{Timestamp, encode};
+use certda_core::{Timestamp, decode, encode};
 use std::{collections::BTreeMap, io, ops::Range};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -14,6 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) const SEGMENT_HEADER_BYTES: u32 = 128;
 /// A closed segment of exactly this length is a tombstone that has not been renamed yet.
 pub(crate) const EXPIRED_FILE_BYTES: u64 = 13;
+/// Where the salt is in a segment's header: after the envelope's prefix, the owner and the segment id.
+const SALT_RANGE: Range<usize> = 50..58;
 const MAX_DAMAGED_RANGE_COUNT: usize = 4096;
 const TAIL_READ_BYTES: usize = 1 << 20;
 
@@ -143,6 +146,16 @@ pub(crate) fn decode_salt(
     };
     owner.check_file(found_owner, &name)?;
     Ok((found_id == segment_id).then_some(salt))
+}
+
+/// The salt of a segment whose header is damaged. A copy of the file has another identity, so the bytes in
+/// the header are preferred if the first frame confirms them.
+pub(crate) fn recover_salt(file: &dyn DiskFile, segment_id: SegmentId) -> io::Result<u64> {
+    let block = file.read_range(0, BLOCK_BYTES)?;
+    let frame = (block.get(SEGMENT_HEADER_BYTES as usize..)).unwrap_or_default();
+    (block.get(SALT_RANGE).and_then(|bytes| decode(bytes).ok()))
+        .filter(|salt| FrameHeader::parse(frame, *salt, SEGMENT_HEADER_BYTES).is_some())
+        .map_or_else(|| compute_salt(file, segment_id), Ok)
 }
 
 /// The segment that commits append to.

@@ -6,6 +6,7 @@ use super::segment::ActiveSegment;
 use super::space_limits::{SpaceClass, SpaceLimits};
 use super::{CommittedRecord, FrameCounts, Location, RecordSummary};
 use crate::commit_marker::CommitMarker;
+use crate::synced_count::SyncedCountWriter;
 use crate::{FragmentInfo, LogPosition, StoreError, disk::BLOCK_BYTES};
 use certda_core::BlobId;
 use parking_lot::Mutex;
@@ -58,6 +59,7 @@ struct Writer {
     segment: Option<ActiveSegment>,
     counts: FrameCounts,
     marker: Option<CommitMarker>,
+    synced_count: Option<SyncedCountWriter>,
 }
 
 pub(crate) struct Log {
@@ -143,6 +145,10 @@ impl Log {
     pub fn switch_segment(&self, segment: ActiveSegment) {
         let previous = self.writer.lock().segment.replace(segment);
         drop(previous);
+    }
+
+    pub fn set_synced_count_writer(&self, synced_count: SyncedCountWriter) {
+        self.writer.lock().synced_count = Some(synced_count);
     }
 
     pub fn set_commit_marker(&self, marker: Option<CommitMarker>) {
@@ -338,6 +344,9 @@ impl Writer {
             .file
             .sync_data()
             .map_err(|error| StoreError::Failed(error.to_string()))?;
+        if let Some(synced_count) = &mut self.synced_count {
+            synced_count.write_count(counts.record_count)?;
+        }
         if let Some(marker) = self.marker.take() {
             self.marker = (marker.advance_count(counts.record_count))
                 .map_err(|error| StoreError::Failed(error.to_string()))?;

@@ -540,3 +540,95 @@ fn read_errors_that_end_before_the_failure_of_a_directory_cost_nothing() {
     assert!(statistics.damage_count == 0 && statistics.is_restored);
     scenario.assert_complete(&store);
 }
+
+fn list_segment_names(disk: &MemoryDisk) -> Vec<String> {
+    let mut names = disk.list_files().unwrap();
+    names.retain(|name| name.ends_with(".log"));
+    names
+}
+
+fn edit_file(disk: &MemoryDisk, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = disk.get_file_content(name).unwrap();
+    edit(&mut bytes);
+    disk.set_file_content(name, bytes);
+}
+
+#[test]
+fn a_copied_directory_is_verified_even_across_a_restart() {
+    for is_copied in [false, true] {
+        let (scenario, store) = Scenario::start();
+        drop(store);
+        let directory = &scenario.directories[0];
+        if is_copied {
+            directory.restore_copy(&directory.take_snapshot());
+        }
+        let name = &list_segment_names(directory)[0];
+        edit_file(directory, name, |bytes| bytes[4096..8192].fill(0));
+        drop(scenario.fixture.open_intact());
+        let store = scenario.fixture.open_intact();
+        assert!(store.verify_segments(u64::MAX).unwrap());
+        assert_eq!(store.get_statistics().damage_count > 0, is_copied);
+    }
+}
+
+#[test]
+fn a_rebuild_keeps_a_moved_segment_whose_header_is_damaged() {
+    let (scenario, store) = Scenario::start();
+    drop(store);
+    let directory = &scenario.directories[0];
+    for name in list_segment_names(directory) {
+        edit_file(directory, &name, |bytes| bytes[..128].fill(0));
+    }
+    scenario.disk.remove_index().unwrap();
+    scenario.assert_complete(&scenario.fixture.open_store().store);
+}
+
+#[test]
+fn a_rebuild_keeps_a_copied_segment_whose_header_is_damaged() {
+    let (scenario, store) = Scenario::start();
+    drop(store);
+    let disk = &scenario.disk;
+    disk.restore_copy(&disk.take_snapshot());
+    for name in list_segment_names(disk) {
+        edit_file(disk, &name, |bytes| bytes[20] ^= 1);
+    }
+    disk.remove_index().unwrap();
+    scenario.assert_complete(&scenario.fixture.open_store().store);
+}
+
+#[test]
+fn a_segment_with_a_bad_sector_moves_once_repair_has_replaced_its_records() {
+    for is_retiring in [false, true] {
+        let (fixture, disk) = Fixture::in_memory(None);
+        let directory = create_directory(&fixture);
+        disk.set_segment_directories(vec![(directory.clone(), false)]);
+        let chain = create_chain(&fixture.network, 1, 3, BLOCK_BYTES);
+        commit_blocks(&fixture.open_intact(), &chain);
+        if is_retiring {
+            run_transfers(&fixture.open_intact());
+            disk.set_segment_directories(vec![(directory.clone(), true)]);
+        }
+        let store = fixture.open_intact();
+        assert!(store.verify_segments(u64::MAX).unwrap());
+        let source = if is_retiring { &directory } else { &disk };
+        let name = &list_segment_names(source)[0];
+        source.fail_file_reads(name, 4096..4608);
+        let run_checks = || {
+            for _ in 0..FAILING_CHECK_COUNT {
+                run_transfers(&store);
+                store.verify_segments(u64::MAX).unwrap();
+                maintain_at(&store, 0);
+            }
+            store.get_directory_statistics()[1].problem.clone()
+        };
+        assert_eq!(run_checks(), None);
+        assert_eq!(list_missing_ids(&store), [chain[0].header.blob_id]);
+        assert!(list_segment_names(source).contains(name));
+
+        commit_blocks(&store, &chain[..1]);
+        store.mark_restored(|| true).unwrap();
+        assert_eq!(run_checks(), None);
+        assert!(!list_segment_names(source).contains(name));
+        assert!(list_unreadable(&store, &chain).is_empty());
+    }
+}

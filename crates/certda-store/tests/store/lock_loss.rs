@@ -104,17 +104,98 @@ fn damage_in_the_tail_is_a_loss_only_for_a_lock() {
     }
 }
 
+/// Commits `chain`, and returns what the file `synced` held before the last commit.
+fn commit_chain(fixture: &Fixture, chain: &[Block]) -> Vec<u8> {
+    let store = fixture.open_intact();
+    let (earlier_blocks, last_block) = chain.split_at(chain.len() - 1);
+    commit_blocks(&store, earlier_blocks);
+    let earlier_count = fixture.read_file("synced");
+    commit_blocks(&store, last_block);
+    earlier_count
+}
+
+fn zero_lock_sector(fixture: &Fixture, block: &Block) {
+    let (name, offset) = fixture.find_record(&block.to_lock_record());
+    fixture.edit_file(&name, |bytes| bytes[offset / 512 * 512..][..512].fill(0));
+}
+
 #[test]
-fn zeroed_sectors_are_a_torn_write_only_in_the_last_group() {
-    for block_index in [1, 2] {
+fn zeroed_sectors_are_a_torn_write_only_in_a_last_group_that_may_be_unsynced() {
+    for (block_index, is_sync_finished) in [(1, false), (1, true), (2, false), (2, true)] {
         for fixture in Fixture::on_each_medium(None) {
             let chain = create_chain(&fixture.network, 1, 3, 3000);
-            commit_blocks(&fixture.open_intact(), &chain);
-            let (name, offset) = fixture.find_record(&chain[block_index].to_lock_record());
-            fixture.edit_file(&name, |bytes| bytes[offset / 512 * 512..][..512].fill(0));
-            assert_eq!(fixture.open_store().lock_loss.is_some(), block_index == 1);
+            let earlier_count = commit_chain(&fixture, &chain);
+            if !is_sync_finished {
+                fixture.edit_file("synced", |bytes| *bytes = earlier_count);
+            }
+            zero_lock_sector(&fixture, &chain[block_index]);
+            let is_loss_expected = block_index == 1 || is_sync_finished;
+            assert_eq!(fixture.open_store().lock_loss.is_some(), is_loss_expected);
         }
     }
+}
+
+#[test]
+fn synced_records_that_are_zeroed_or_cut_off_at_a_block_boundary_are_a_loss() {
+    for (block_index, is_cut_off) in [(1, false), (1, true), (2, false), (2, true)] {
+        for fixture in Fixture::on_each_medium(None) {
+            let chain = create_chain(&fixture.network, 1, 3, 9000);
+            commit_blocks(&fixture.open_intact(), &chain);
+            let (name, offset) = fixture.find_record(&chain[block_index].to_lock_record());
+            fixture.edit_file(&name, |bytes| match is_cut_off {
+                true => bytes.truncate(offset / 4096 * 4096),
+                false => bytes[offset / 4096 * 4096..].fill(0),
+            });
+            assert!(fixture.open_store().lock_loss.is_some());
+            let opened = fixture.open_store();
+            assert!(opened.lock_loss.is_some());
+            opened.store.clear_lock_loss(START).unwrap();
+            drop(opened.store);
+            fixture.open_intact();
+        }
+    }
+}
+
+#[test]
+fn a_zeroed_fragment_of_the_last_synced_group_is_damage_and_keeps_its_vote() {
+    for fixture in Fixture::on_each_medium(None) {
+        let block = &create_chain(&fixture.network, 1, 1, 9000)[0];
+        commit_records(&fixture.open_intact(), &block.to_records()[..2]);
+        let (name, _) = fixture.find_record(&block.to_fragment_record());
+        fixture.edit_file(&name, |bytes| bytes[1024..1536].fill(0));
+        let opened = fixture.open_store();
+        assert_eq!(opened.lock_loss, None);
+        assert!(opened.store.get_statistics().damage_count > 0);
+        let lock = &opened.apps[&block.header.app_id].locks[0];
+        assert_eq!(lock.kind, LockKind::Own);
+    }
+}
+
+#[test]
+fn a_damaged_or_missing_synced_count_is_no_loss() {
+    for fixture in Fixture::on_each_medium(None) {
+        let chain = create_chain(&fixture.network, 1, 2, 100);
+        commit_blocks(&fixture.open_intact(), &chain[..1]);
+        fixture.edit_file("synced", |bytes| bytes[13] ^= 1);
+        commit_blocks(&fixture.open_intact(), &chain[1..]);
+        fixture.remove_file("synced");
+        fixture.open_intact();
+    }
+}
+
+/// The power loss takes the count back, so the disk is the same as after a torn write.
+#[test]
+#[should_panic(expected = "known issue: no lock loss")]
+fn known_issue_a_last_group_that_is_zeroed_after_a_power_loss_is_a_loss() {
+    let (fixture, _) = Fixture::in_memory(None);
+    let chain = create_chain(&fixture.network, 1, 3, 3000);
+    let earlier_count = commit_chain(&fixture, &chain);
+    fixture.edit_file("synced", |bytes| *bytes = earlier_count);
+    zero_lock_sector(&fixture, &chain[2]);
+    assert!(
+        fixture.open_store().lock_loss.is_some(),
+        "known issue: no lock loss"
+    );
 }
 
 #[test]

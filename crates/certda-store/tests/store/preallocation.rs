@@ -138,8 +138,11 @@ fn a_start_on_a_full_disk_keeps_checkpointed_lengths_and_torn_writes() {
     commit_blocks(&store, &chain[3..5]);
     store.append(&[chain[5].to_fragment_record()]).unwrap();
     fill_disk_during_rollover(&store, &disk);
+    let earlier_count = fixture.read_file("synced");
     store.commit().unwrap();
     drop(store);
+    // A power loss during that commit's sync.
+    fixture.edit_file("synced", |bytes| *bytes = earlier_count);
     let names = fixture.list_segments();
     fixture.edit_file(&names[1], |bytes| bytes[8192..12_288].fill(0));
     let read_lengths = || Vec::from_iter(names.iter().map(|name| fixture.read_file(name).len()));

@@ -4,7 +4,7 @@
 
 use crate::fixture::*;
 use crate::portable_disk::{IdentityEdit, open_edited_disk};
-use certda_store::{FileIdentity, OpenedStore, Store};
+use certda_store::{FileIdentity, OpenedStore, RecoveryFile, Store, open_validator_directory};
 use std::{fs, path::PathBuf, process::Command, time::Duration};
 
 const WITH_STATX: IdentityEdit = |_, identity| identity;
@@ -65,6 +65,29 @@ impl Directory {
         Store::open(disk, self.fixture.network.clone(), VALIDATOR).unwrap()
     }
 
+    /// `name` is relative to the parent of the data directory.
+    fn open_with_recovery_file(&self, name: &str) -> OpenedStore {
+        let file = RecoveryFile(self.path.with_file_name(name));
+        let disk = open_validator_directory(&self.path, Vec::new(), Some(file)).unwrap();
+        Store::open(disk, self.fixture.network.clone(), VALIDATOR).unwrap()
+    }
+
+    /// Whether the original directory reports a lock loss after a start on the one that `replace` leaves.
+    fn is_return_a_loss(&self, file_name: &str, replace: &str, has_recovered: bool) -> bool {
+        assert_eq!(self.open_with_recovery_file(file_name).lock_loss, None);
+        self.run_shell(&format!("mv data original; {replace}"));
+        let opened = self.open_with_recovery_file(file_name);
+        assert!(opened.lock_loss.is_some());
+        if has_recovered {
+            opened.store.clear_lock_loss(START).unwrap();
+        }
+        drop(opened);
+        let lock_loss = self.open_with_recovery_file(file_name).lock_loss;
+        assert_eq!(lock_loss.is_none(), has_recovered);
+        self.run_shell("rm -r data; mv original data");
+        self.open_with_recovery_file(file_name).lock_loss.is_some()
+    }
+
     /// Also commits the block at `block_index`.
     fn open_intact(&self, edit: IdentityEdit, block_index: usize) -> Store {
         let opened = self.open_store(edit);
@@ -92,6 +115,44 @@ impl Directory {
         drop(opened.store);
         assert_eq!(self.open_store(edit).lock_loss, None);
     }
+}
+
+#[test]
+fn a_return_from_an_empty_mount_point_or_a_copy_is_a_loss_if_that_may_have_voted() {
+    for replace in ["mkdir data", "cp -a original data"] {
+        for has_recovered in [false, true] {
+            let directory = Directory::new();
+            let is_loss = directory.is_return_a_loss("recovery", replace, has_recovered);
+            assert_eq!(is_loss, has_recovered, "{replace}");
+            let store = directory.open_with_recovery_file("recovery").store;
+            (store.clear_lock_loss(START + Duration::from_secs(60))).unwrap();
+            drop(store);
+            assert_eq!(
+                directory.open_with_recovery_file("recovery").lock_loss,
+                None
+            );
+        }
+    }
+}
+
+#[test]
+fn an_outdated_or_damaged_recovery_file_is_no_loss() {
+    let directory = Directory::new();
+    for (file_name, second) in [("outdated", 0), ("damaged", 60)] {
+        let store = directory.open_with_recovery_file(file_name).store;
+        (store.clear_lock_loss(START + Duration::from_secs(second))).unwrap();
+    }
+    directory.run_shell("truncate -s 20 damaged");
+    for file_name in ["outdated", "damaged"] {
+        assert_eq!(directory.open_with_recovery_file(file_name).lock_loss, None);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: no lock loss")]
+fn known_issue_a_return_from_an_empty_mount_point_is_a_loss_without_a_writable_recovery_file() {
+    let is_loss = Directory::new().is_return_a_loss("missing/recovery", "mkdir data", true);
+    assert!(is_loss, "known issue: no lock loss");
 }
 
 #[test]
