@@ -49,4 +49,4 @@ The premises: all keys of an old epoch have leaked, f current validators lie or 
 | Timestamp, once expired | A new validator hears f peers name one timestamp and f another, and the other f are silent. If those are faulty, both are true and no further answer comes. If they are slow, one half may be lying. It must accept a copy in the first case, and cannot tell it from the second | The state is expired with either timestamp, but its date is wrong |
 
 The last one is not harmless. Whoever compares that date with an earlier time can be misled: a start by `since`, and `--from oldest`, which could excuse a block that expired after the audit's first start.
-That takes leaked keys, f liars, and a correct validator that imports the state after its expiry. The only alternative found is to leave such a head unconfirmed, which blocks an honest app's chain.
+That takes leaked keys, f liars, and a correct validator that imports the state after its expiry (`known_issue_a_new_seat_takes_a_forged_timestamp_for_an_expired_head`). The only alternative found is to leave such a head unconfirmed, which blocks an honest app's chain.

@@ -345,3 +345,51 @@ async fn a_forced_recovery_takes_the_old_certificates_of_a_single_survivor() {
     assert!(is_stored(&world, V0, &certificate.unwrap()).await);
     finish_test(&world);
 }
+
+/// Expired copies of a head count as equal, so the correct peers confirm the liar's.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an expired head has a forged timestamp")]
+async fn known_issue_a_new_seat_takes_a_forged_timestamp_for_an_expired_head() {
+    let retention = Duration::from_secs(10);
+    let world = start_epoch_network(|scenario| {
+        (scenario.byzantine).insert(LIAR, vec![ValidatorBehavior::SignEverything]);
+        (scenario.has_leaked_keys, scenario.has_forged_times) = (true, true);
+        scenario.parameters.retention = Some(retention);
+    })
+    .await;
+    let (seats, mut heads) = ([V0, V1, V2, LIAR], Vec::new());
+    for _ in 0..10 {
+        let app = create_app(&world);
+        let chain = app.create_chain(None, 1, 1.0);
+        let head = app.propose_chain(&chain, &seats).await.remove(0).unwrap();
+        app.submit_certificate(&head, &seats).await;
+        heads.push(head);
+    }
+    sleep(10 * retention).await;
+    make_epoch_old(&world).await;
+    // The copy of the first peer that answers is taken, and only with an agreed time.
+    for attempt in 0..20 {
+        change_epoch(&world, &[(V0, SeatEvent::Replacement)]).await;
+        for seat in [V1, V2] {
+            let downtime = Duration::from_millis(5000 + 200 * attempt);
+            world.cluster.lock().get_node(seat).stop_for(downtime);
+        }
+        wait_for_recovery(&world, V0).await;
+        for head in &heads {
+            let request = Request::GetStates {
+                app_id: head.subject.app_id(),
+                from: 0,
+                count: 0,
+            };
+            let Some(Response::States(answer)) = query_target(&world, request).await else {
+                panic!("the new seat does not answer");
+            };
+            assert_eq!(
+                answer.app_state.head.unwrap().timestamp,
+                head.timestamp,
+                "known issue: an expired head has a forged timestamp"
+            );
+        }
+    }
+    finish_test(&world);
+}
