@@ -10,7 +10,7 @@
 - A new writer spared a post from before a `synchronize` whose clock lagged by over 10 s.
 
 **Cause.** A writer had to guess whether another writer's mark was later than a post. It guessed from the post's age at its takeover, and from the other writer's clock.
-The age included the writer's own backoff: after one slow answer, that is 8 to 16 times its latency. In CI the other mark was that of the old gateway, which had taken a round only to end its stale upload.
+The age included the writer's own backoff: after one slow answer, that is 8 to 16 times its latency. The CI test's steps fail in that way in virtual time: the other mark is that of the old gateway, which has taken a round only to end its stale upload.
 
 **Fix.** A promise reports how long ago the validator accepted its mark. With the times of the request and the response, each age gives an interval on the writer's monotonic clock,
 and f + 1 of them give bounds that a correct validator supports. A post is preempted if it arrived before the lower bound, or over 1 s before the upper one.
@@ -25,6 +25,8 @@ A preempted post now fails only once its writer's own mark is accepted, so the r
 
 **What remains.** A post that arrives right after a `synchronize` is preempted if the *responses* then take over 1 s longer than that pause. No rule avoids this: a response that was delayed for 2 s
 looks the same as a request that was delayed while a whole `synchronize` ran. The error is retryable, and the retry succeeds.
+
+That test and four siblings then passed 320 runs, 24 at a time, on 32 cores with a load average of about 400.
 
 **Cost.** Up to 9 bytes in `RoundPromise`, and about 300 bytes of memory for each app on a validator. A preempted post waits one more round trip.
 

@@ -47,6 +47,12 @@ fn open_skewed_writer(cluster: &Arc<Cluster>, skew_ms: i64) -> Writer {
     Writer::new(client, cluster.key.clone(), cluster.grant.clone()).unwrap()
 }
 
+/// A short timeout would limit the backoff.
+fn open_writer_with_long_timeout(cluster: &Arc<Cluster>) -> Writer {
+    let client = (cluster.create_client()).with_timeout(Duration::from_secs(600));
+    Writer::new(client, cluster.key.clone(), cluster.grant.clone()).unwrap()
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_post_from_before_another_writers_synchronize_adds_no_state() {
     for (skew_ms, upload_ms) in [(0, 0), (0, 60_000), (-9000, 1100), (9000, 1100)] {
@@ -319,9 +325,11 @@ async fn known_issue_a_slow_first_answer_after_a_synchronize_preempts_a_new_writ
 #[tokio::test(start_paused = true)]
 async fn a_post_after_its_writers_synchronize_succeeds_after_a_backoff() {
     let cluster = Cluster::new();
+    // For a new app, every takeover sends its mark before it starts a post.
+    cluster.clear_intents();
     let other_writer = start_writer_with_one_state(&cluster).await;
     let stale_post = other_writer.begin_post(1);
-    let writer = cluster.open_writer();
+    let writer = open_writer_with_long_timeout(&cluster);
     cluster.set_round_trip(Duration::from_millis(200));
     assert_eq!(writer.synchronize().await.unwrap(), 1);
     cluster.set_round_trip(ROUND_TRIP);
@@ -428,9 +436,7 @@ async fn a_post_after_another_writers_synchronize_succeeds_without_a_delay() {
 async fn a_post_after_two_consecutive_takeovers_succeeds_on_a_slow_network() {
     let cluster = Cluster::new();
     cluster.set_round_trip(Duration::from_millis(150));
-    // A short timeout would limit the backoff.
-    let client = (cluster.create_client()).with_timeout(Duration::from_secs(600));
-    let writer = Writer::new(client, cluster.key.clone(), cluster.grant.clone()).unwrap();
+    let writer = open_writer_with_long_timeout(&cluster);
     writer.synchronize().await.unwrap();
     assert_eq!(cluster.open_writer().synchronize().await.unwrap(), 0);
     let result = writer.post_block(create_block(0), ROOT, Some(0)).await;
