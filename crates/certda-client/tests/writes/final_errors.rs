@@ -188,3 +188,19 @@ async fn a_call_whose_block_a_takeover_has_taken_is_not_overloaded() {
     assert_matches!(second, Err(WriteError::Timeout { .. }));
     assert_matches!(third, Err(WriteError::Overloaded { .. }));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_blob_fails_no_other_call_for_its_sequence() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    let blob = writer.post_blob(create_block(9)).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    ALL.for_each(|index| cluster.get_validator(index).fragments.clear());
+    let later_post = async {
+        sleep(ROUND_TRIP / 2).await;
+        post_at_sequence(&writer, 0).await
+    };
+    let (lost, fresh) = join(writer.post_state(&blob, ROOT, Some(0)), later_post).await;
+    assert_matches!(lost, Err(WriteError::Read(_)));
+    assert_eq!(get_header(fresh).blob_id, cluster.compute_blob_id(0));
+}
