@@ -11,6 +11,7 @@ use super::{Changes, ExpiryFilter, KeyValue, KeyValueIndex};
 use crate::error::{
     allow_missing, is_corrupt_index, is_disk_full, make_transient, report_corrupt_index,
 };
+use certda_core::encode;
 use lsm_tree::compaction::PullDown;
 use lsm_tree::config::{
     BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy,
@@ -21,6 +22,7 @@ use lsm_tree::{
 };
 use parking_lot::Mutex;
 use rustix::io::Errno;
+use std::io::Write;
 use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -29,6 +31,8 @@ use std::{fs, io, thread};
 use xxhash_rust::xxh3::xxh3_128;
 
 const MANIFEST_POINTER_FILE: &str = "current";
+/// Names the manifest of the last change that succeeded. The library never overwrites that one.
+const CONFIRMED_POINTER_FILE: &str = "confirmed";
 const TABLES_DIRECTORY: &str = "tables";
 const CACHE_BYTES: u64 = 8 << 20;
 const MAX_OPEN_TABLE_COUNT: usize = 128;
@@ -42,6 +46,7 @@ const MAX_BATCH_MERGE_RETRY_COUNT: u32 = 5;
 
 /// The id of the current manifest, its checksum, and the type of that checksum.
 type ManifestPointer = (u64, u128, u8);
+const XXH3_CHECKSUM_TYPE: u8 = 0;
 
 pub(super) struct LsmIndex {
     shared: Arc<SharedTree>,
@@ -210,14 +215,11 @@ impl SharedTree {
         Ok(measure_space(&self.path)?.free_bytes >= bytes + BATCH_OVERHEAD_BYTES)
     }
 
-    /// Returns whether the batch or its merge failed before it wrote a manifest, as when its tables cannot be read
-    /// back. Nothing refers to them then, so they are removed and the batch can be repeated.
-    fn discard_failed_batch(&self) -> io::Result<bool> {
+    /// Removes the manifest and the tables that a failed batch or its merge has left.
+    fn discard_failed_batch(&self) -> io::Result<()> {
         let busy_levels = self.busy_levels.lock();
+        self.restore_manifest_pointer(true)?;
         let version = self.tree.current_version();
-        if fs::exists(self.path.join(format!("v{}", version.id() + 1)))? {
-            return Ok(false);
-        }
         // The unfinished tables of a merge look the same. The next open removes what is left.
         if !busy_levels.contains(&true) {
             let last_id = version.iter_tables().map(|table| table.id()).max();
@@ -228,10 +230,9 @@ impl SharedTree {
                 }
             }
         }
-        Ok(true)
+        Ok(())
     }
 
-    /// An earlier failure's manifest would look like the next one's to `discard_failed_batch`.
     /// Each step leaves the pointer at a whole manifest, so a failed call can be repeated.
     fn remove_failed_manifest(&self) -> io::Result<()> {
         let result = self.restore_manifest_pointer(true);
@@ -262,7 +263,19 @@ impl SharedTree {
         change().inspect_err(|_| {
             // For a change that is running on the other thread. A later one tries again.
             let _ = self.restore_manifest_pointer(false);
-        })
+        })?;
+        // An earlier confirmed pointer is safe too: the log is replayed from its checkpoint.
+        let _ = self.confirm_version();
+        Ok(())
+    }
+
+    fn confirm_version(&self) -> io::Result<()> {
+        let version_id = self.tree.current_version().id();
+        let checksum = hash_manifest(&self.path, version_id)?;
+        let path = self.path.join(CONFIRMED_POINTER_FILE);
+        let mut file = (fs::File::options().write(true).create(true).truncate(false)).open(path)?;
+        file.write_all(&encode(&(version_id, checksum, XXH3_CHECKSUM_TYPE)))?;
+        file.sync_data()
     }
 
     /// Makes the pointer name the manifest of the version in memory, if a failed change left a later one.
@@ -282,15 +295,9 @@ impl SharedTree {
             return Ok(());
         }
         let pointer_path = self.path.join(MANIFEST_POINTER_FILE);
-        let (named_id, _, checksum_type): ManifestPointer =
-            borsh::from_slice(&fs::read(&pointer_path)?)?;
+        let (named_id, ..): ManifestPointer = borsh::from_slice(&fs::read(&pointer_path)?)?;
         if named_id != version_id {
-            let checksum = xxh3_128(&fs::read(self.path.join(format!("v{version_id}")))?);
-            let new_path = pointer_path.with_extension("new");
-            let mut file = fs::File::create(&new_path)?;
-            borsh::to_writer(&mut file, &(version_id, checksum, checksum_type))?;
-            file.sync_all()?;
-            fs::rename(new_path, pointer_path)?;
+            write_pointer(&self.path, version_id)?;
         }
         fs::File::open(&self.path)?.sync_all()?;
         match should_remove_manifest {
@@ -323,9 +330,13 @@ impl KeyValueIndex for LsmIndex {
     fn write_batch(&self, changes: &Changes) -> io::Result<()> {
         let shared = &self.shared;
         shared.merge_error.lock().take().map_or(Ok(()), Err)?;
-        let discard_tables = |error| match shared.discard_failed_batch() {
-            Ok(true) if !is_disk_full(&error) => make_transient(error),
-            _ => error,
+        // The tree in memory is whole, and each repetition first makes the pointer name it.
+        let discard_tables = |error| {
+            let _ = shared.discard_failed_batch();
+            match is_disk_full(&error) {
+                true => error,
+                false => make_transient(error),
+            }
         };
         shared.remove_failed_manifest()?;
         let is_full_merge = self.is_full_merge_requested.swap(false, Ordering::Relaxed);
@@ -378,19 +389,48 @@ impl KeyValueIndex for LsmIndex {
     }
 }
 
-/// The library writes a checksum of its manifest, but does not check it. A flipped sequence number
-/// there would silently bring back old values.
-fn check_manifest(path: &Path) -> io::Result<()> {
-    let Some(pointer) = allow_missing(fs::read(path.join(MANIFEST_POINTER_FILE)))? else {
-        return Ok(());
-    };
-    let (version_id, checksum, _checksum_type): ManifestPointer = borsh::from_slice(&pointer)?;
-    if xxh3_128(&fs::read(path.join(format!("v{version_id}")))?) != checksum {
+fn hash_manifest(path: &Path, version_id: u64) -> io::Result<u128> {
+    Ok(xxh3_128(&fs::read(path.join(format!("v{version_id}")))?))
+}
+
+/// The caller syncs the directory.
+fn write_pointer(path: &Path, version_id: u64) -> io::Result<()> {
+    let checksum = hash_manifest(path, version_id)?;
+    let pointer_path = path.join(MANIFEST_POINTER_FILE);
+    let new_path = pointer_path.with_extension("new");
+    let mut file = fs::File::create(&new_path)?;
+    file.write_all(&encode(&(version_id, checksum, XXH3_CHECKSUM_TYPE)))?;
+    file.sync_all()?;
+    fs::rename(new_path, pointer_path)
+}
+
+/// The id of the manifest that `pointer` names. The library writes a checksum of its manifest, but does
+/// not check it. A flipped sequence number there would silently bring back old values.
+fn check_pointer(path: &Path, pointer: &[u8]) -> io::Result<u64> {
+    let (version_id, checksum, _checksum_type): ManifestPointer = borsh::from_slice(pointer)?;
+    if hash_manifest(path, version_id)? != checksum {
         return Err(io::Error::other(format!(
             "manifest v{version_id} fails its checksum"
         )));
     }
-    Ok(())
+    Ok(version_id)
+}
+
+/// A merge that was running during a failed batch can overwrite the manifest that the pointer names.
+/// After a crash at that moment, this returns to the confirmed one.
+fn check_manifest(path: &Path) -> io::Result<()> {
+    let Some(pointer) = allow_missing(fs::read(path.join(MANIFEST_POINTER_FILE)))? else {
+        return Ok(());
+    };
+    let error = match check_pointer(path, &pointer) {
+        Err(error) if is_caused_by_damage(&error) => error,
+        result => return result.map(drop),
+    };
+    let confirmed_pointer = fs::read(path.join(CONFIRMED_POINTER_FILE));
+    let version_id =
+        (confirmed_pointer.and_then(|pointer| check_pointer(path, &pointer))).map_err(|_| error)?;
+    write_pointer(path, version_id)?;
+    fs::File::open(path)?.sync_all()
 }
 
 /// Whether the tree creates `name` in its directory: the tables, the manifest pointer, a manifest,
@@ -398,7 +438,14 @@ fn check_manifest(path: &Path) -> io::Result<()> {
 pub(super) fn is_tree_entry(name: &str) -> bool {
     let is_manifest = (name.strip_prefix('v')).is_some_and(|id| id.parse::<u64>().is_ok());
     let is_temporary = (name.strip_prefix(".tmp")).is_some_and(|suffix| suffix.len() == 6);
-    is_manifest || is_temporary || [TABLES_DIRECTORY, MANIFEST_POINTER_FILE].contains(&name)
+    is_manifest
+        || is_temporary
+        || [
+            TABLES_DIRECTORY,
+            MANIFEST_POINTER_FILE,
+            CONFIRMED_POINTER_FILE,
+        ]
+        .contains(&name)
 }
 
 /// The tree takes a file in `tables/` that is no table for corruption, which would be a lock loss,

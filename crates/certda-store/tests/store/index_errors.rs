@@ -267,3 +267,41 @@ fn the_manifest_of_an_earlier_failure_does_not_make_an_unreadable_pointer_final(
     let expected = [0, 1, 2].map(|key| (vec![key], vec![key]));
     assert_eq!(entries.unwrap(), expected);
 }
+
+/// A batch failed after `current` had come to name its manifest, a running merge truncated that
+/// manifest, and the process was killed.
+#[test]
+fn a_crash_while_a_merge_overwrites_a_failed_manifest_keeps_the_index() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = open_directory(directory.path()).unwrap();
+    write_batch(&*disk.open_index().unwrap(), 1).unwrap();
+    let pointer_path = directory.path().join("index/current");
+    let mut pointer = fs::read(&pointer_path).unwrap();
+    pointer[0] += 1;
+    fs::File::create_new(directory.path().join(format!("index/v{}", pointer[0]))).unwrap();
+    fs::write(pointer_path, pointer).unwrap();
+    let entries = disk.open_index().unwrap().scan_range(&[0], &[255], 255);
+    assert_eq!(entries.unwrap(), [0, 1].map(|key| (vec![key], vec![key])));
+}
+
+#[test]
+fn a_manifest_that_appears_during_a_failed_batch_does_not_make_it_final() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = open_directory(directory.path()).unwrap();
+    let index = disk.open_index().unwrap();
+    write_batch(&*index, 1).unwrap();
+    let pointer_path = directory.path().join("index/current");
+    let pointer = fs::read(&pointer_path).unwrap();
+    // The rename onto a directory fails.
+    fs::remove_file(&pointer_path).unwrap();
+    fs::create_dir(&pointer_path).unwrap();
+    let error = write_batch(&*index, 2).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::ResourceBusy);
+    fs::remove_dir(&pointer_path).unwrap();
+    fs::write(&pointer_path, pointer).unwrap();
+    write_batch(&*index, 2).unwrap();
+    drop(index);
+    let entries = disk.open_index().unwrap().scan_range(&[0], &[255], 255);
+    let expected = [0, 1, 2].map(|key| (vec![key], vec![key]));
+    assert_eq!(entries.unwrap(), expected);
+}
