@@ -36,8 +36,5 @@ The highest one wins in any order of records, so a grant that was verified just 
 
 A reader must not take a discarded grant for a lie, or it would ignore the heads of all correct validators.
 
-What remains:
-
-- A peer's discarded grant admits an app that the validator has never seen, since that app may have locks. A liar with a leaked earlier admin key can thus add any number of revoked apps. A client cannot.
-- The summaries of a background pass have only the serial number, so they miss a new key's grant with a lower one. Forwarding and the first round of a start carry it.
-- If a discarded grant had outranked a kept one, a validator restores the kept one only if that was the first that it saw from the app since its start. Otherwise the app reconnects, or the admin publishes it.
+What remains: a validator that recovers from a lost disk takes an app with a discarded grant from any peer, since that app may have locks.
+A liar with a leaked earlier admin key can [add revoked apps](bugs/leaked-admin-key-adds-revoked-apps.md) then.

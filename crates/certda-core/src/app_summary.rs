@@ -6,7 +6,8 @@
 //! time, so such a state has a hash, and is downloaded from only one of the peers that have it.
 
 use crate::{
-    AppId, AppState, BootId, Intents, KeyRank, List, RoundNonce, WriterRound, hash_with_domain,
+    AppGrant, AppId, AppState, BootId, Intents, KeyRank, List, RoundNonce, WriterRound,
+    hash_with_domain,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -17,7 +18,8 @@ pub type RoundRank = (KeyRank, u64, RoundNonce);
 pub struct AppSummary {
     /// The highest sequence of the head, the locks and the confirmed intents.
     pub last_sequence: Option<u64>,
-    pub grant_serial_number: Option<u64>,
+    /// Serial numbers do not order the grants of different admin keys.
+    pub grant_hash: Option<[u8; 32]>,
     pub key_rank: KeyRank,
     pub round: Option<RoundRank>,
     pub mark_round: Option<RoundRank>,
@@ -33,6 +35,8 @@ pub struct AppSummariesPage {
     pub apps: List<(AppId, AppSummary)>,
     /// Whether further apps follow. Then `apps` is not empty.
     pub has_more: bool,
+    /// Of all apps' grants and delegations. Peers with the same one need no comparison of those.
+    pub grant_digest: [u8; 32],
 }
 
 fn get_round_rank(round: WriterRound) -> RoundRank {
@@ -67,7 +71,7 @@ impl AppSummary {
             .chain(confirmed.map(|intent| &intent.header));
         Self {
             last_sequence: headers.map(|header| header.sequence).max(),
-            grant_serial_number: state.grant.as_ref().map(|grant| grant.serial_number),
+            grant_hash: state.grant.as_ref().map(AppGrant::compute_hash),
             key_rank: state.get_key_rank(),
             round: state.intents.round.map(get_round_rank),
             mark_round: (state.intents.mark).map(|mark| get_round_rank(mark.round)),
@@ -76,12 +80,17 @@ impl AppSummary {
         }
     }
 
+    /// Whether `own` has the summarized grant, and a delegation that is at least as high.
+    pub fn is_authorization_covered_by(&self, own: &AppState) -> bool {
+        let is_own_hash = |hash| own.grant.as_ref().map(AppGrant::compute_hash) == Some(hash);
+        self.grant_hash.is_none_or(is_own_hash) && self.key_rank <= own.get_key_rank()
+    }
+
     /// Whether `own`, with no sign of loss, would adopt nothing from the summarized state.
     pub fn is_covered_by(&self, own: &AppState) -> bool {
         let own_summary = Self::without_hash(own);
         self.last_sequence <= own.head_header().map(|header| header.sequence)
-            && self.grant_serial_number <= own_summary.grant_serial_number
-            && self.key_rank <= own_summary.key_rank
+            && self.is_authorization_covered_by(own)
             && self.round <= own_summary.round
             && self.mark_round <= own_summary.mark_round
             && (own_summary.has_equivocation || !self.has_equivocation)

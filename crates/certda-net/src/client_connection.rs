@@ -101,6 +101,8 @@ pub(crate) struct ClientConnection {
     next_authentication_id: u64,
     pending_authentications: BTreeMap<u64, IndexedCredential>,
     refused_authentications: BTreeMap<Option<AppId>, (IndexedCredential, Refusal)>,
+    /// By request id, the calls that a refused authentication has failed. Its repetition ends them.
+    refused_calls: BTreeMap<u64, Option<AppId>>,
     is_authenticated: bool,
     window_warmer: WindowWarmer,
     pub silence_detector: SilenceDetector,
@@ -122,6 +124,7 @@ impl ClientConnection {
             next_authentication_id: FIRST_AUTHENTICATION_ID,
             pending_authentications: BTreeMap::new(),
             refused_authentications: BTreeMap::new(),
+            refused_calls: BTreeMap::new(),
             is_authenticated: false,
         }
     }
@@ -231,54 +234,86 @@ impl ClientConnection {
         calls: &mut PendingCalls,
         queue: &mut SendQueue,
     ) -> Result<(), CallError> {
-        if let Some(call) = calls.remove(&request_id) {
-            let result = match self.find_authentication_refusal(&payload, queue) {
-                Some(refusal) => Err(refusal.into()),
-                None => Ok(payload.into()),
-            };
-            call.finish_call(result);
-        } else if let Some(credential) = self.pending_authentications.remove(&request_id) {
-            let key = get_principal_key(&credential.credential.principal);
-            if let Response::Refused(refusal) =
-                decode(&payload).map_err(create_invalid_response_error)?
-            {
-                self.refused_authentications
-                    .insert(key, (credential, refusal));
-            } else {
-                self.refused_authentications.remove(&key);
-                if !self.is_authenticated && key.is_some() {
-                    let written_bytes = self.channel.written_bytes();
-                    self.window_warmer.start_padding(written_bytes, queue);
-                }
-                self.is_authenticated = true;
-            }
+        if let Some(credential) = self.pending_authentications.remove(&request_id) {
+            let response = decode(&payload).map_err(create_invalid_response_error)?;
+            self.finish_authentication(credential, response, calls, queue);
+            return Ok(());
+        }
+        let refusal = match (payload.len() <= MAX_REFUSAL_BYTES).then(|| decode(&payload)) {
+            Some(Ok(Response::Refused(refusal))) => Some(refusal),
+            _ => None,
+        };
+        if let Some(key) = refusal.as_ref().and_then(find_unauthenticated_key)
+            && self.repeat_authentication(key, queue)
+        {
+            (self.refused_calls).retain(|request_id, _| calls.contains_key(request_id));
+            self.refused_calls.insert(request_id, key);
+        } else if let Some(call) = calls.remove(&request_id) {
+            let cause = refusal.and_then(|refusal| self.explain_frame_limit(&refusal));
+            call.finish_call(cause.map_or(Ok(payload.into()), |cause| Err(cause.into())));
         }
         Ok(())
     }
 
-    /// If `payload` is a refusal that follows from a refused authentication, returns that cause.
-    /// It also repeats the authentication, since the cause may have been temporary.
-    fn find_authentication_refusal(
+    fn finish_authentication(
         &mut self,
-        payload: &[u8],
+        credential: IndexedCredential,
+        response: Response,
+        calls: &mut PendingCalls,
         queue: &mut SendQueue,
-    ) -> Option<Refusal> {
-        let first_key = *self.refused_authentications.keys().next()?;
-        if payload.len() > MAX_REFUSAL_BYTES {
-            return None;
-        }
-        let key = match decode(payload).ok()? {
-            Response::Refused(Refusal::UnknownApp { app_id }) => Some(app_id),
-            Response::Refused(Refusal::NotAValidator) => None,
-            Response::Refused(Refusal::FrameTooLarge { .. }) if !self.is_authenticated => first_key,
-            _ => return None,
+    ) {
+        let key = get_principal_key(&credential.credential.principal);
+        let error = if let Response::Refused(refusal) = response {
+            let refusal = refusal.truncate_cause();
+            (self.refused_authentications).insert(key, (credential, refusal.clone()));
+            refusal.into()
+        } else {
+            self.refused_authentications.remove(&key);
+            if !self.is_authenticated && key.is_some() {
+                let written_bytes = self.channel.written_bytes();
+                self.window_warmer.start_padding(written_bytes, queue);
+            }
+            self.is_authenticated = true;
+            let cause = "the request preceded the accepted authentication; repeat it".to_owned();
+            CallError::Unreachable { cause }
         };
-        let (credential, refusal) = self.refused_authentications.get(&key)?.clone();
+        for (request_id, _) in self.refused_calls.extract_if(.., |_, own| *own == key) {
+            if let Some(call) = calls.remove(&request_id) {
+                call.finish_call(Err(error.clone()));
+            }
+        }
+    }
+
+    /// The cause of a refusal may have ended. Returns false if no authentication of `key` was refused.
+    fn repeat_authentication(&mut self, key: Option<AppId>, queue: &mut SendQueue) -> bool {
+        let Some((credential, _)) = self.refused_authentications.get(&key) else {
+            return false;
+        };
         let mut pending = self.pending_authentications.values();
         if !pending.any(|other| get_principal_key(&other.credential.principal) == key) {
-            self.queue_authentication(credential, queue);
+            self.queue_authentication(credential.clone(), queue);
         }
-        Some(refusal)
+        true
+    }
+
+    /// Why the connection has the frame limit of an anonymous one. The frame's app is unknown here,
+    /// so only a reason that all refused authentications share is its cause.
+    fn explain_frame_limit(&self, refusal: &Refusal) -> Option<Refusal> {
+        let mut causes = (self.refused_authentications.values()).map(|(_, cause)| cause);
+        let first = causes.next()?;
+        (matches!(refusal, Refusal::FrameTooLarge { .. })
+            && !self.is_authenticated
+            && causes.all(|cause| cause.reason_code() == first.reason_code()))
+        .then(|| first.clone())
+    }
+}
+
+/// The principal that `refusal` reports as not authenticated, as in [`get_principal_key`].
+fn find_unauthenticated_key(refusal: &Refusal) -> Option<Option<AppId>> {
+    match refusal {
+        Refusal::UnknownApp { app_id } => Some(Some(*app_id)),
+        Refusal::NotAValidator => Some(None),
+        _ => None,
     }
 }
 

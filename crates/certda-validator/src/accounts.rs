@@ -2,12 +2,19 @@
 
 use crate::admission::AppAccount;
 use crate::validator::Validator;
-use certda_core::{AppGrant, Epoch, Quota, Record, Refusal, Response};
+use certda_core::{
+    AppGrant, AppId, AppState, Epoch, GrantStanding, Quota, Record, Refusal, Request, Response,
+};
 use std::sync::Arc;
 use std::time::Duration;
 
 /// A crash forgives the charges of this long.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Whether nothing in `state` shows that its app was ever admitted.
+pub(crate) fn is_unknown_app(state: &AppState) -> bool {
+    state.grant.is_none() && state.head.is_none()
+}
 
 impl Validator {
     /// Verifies and stores `grant`, and returns its app's account with the latest grant's quota. A
@@ -36,6 +43,28 @@ impl Validator {
             grant.verify(network)?;
         }
         self.open_account(grant)
+    }
+
+    /// Whether the thief of an earlier admin key may have invented the app of `grant`.
+    pub(crate) fn is_unproven_app(&self, grant: &AppGrant) -> bool {
+        let is_unknown = is_unknown_app(&self.log.lock_app(grant.app_id));
+        is_unknown
+            && (grant.find_standing(&self.network.get_latest()))
+                .is_ok_and(GrantStanding::is_discarded)
+    }
+
+    /// Refuses unless `f + 1` peers have a grant of `app_id`, as the signers of any certificate do.
+    pub(crate) async fn confirm_app(&self, app_id: AppId) -> Result<(), Refusal> {
+        let request = Request::GetStates {
+            app_id,
+            from: 0,
+            count: 0,
+        };
+        let has_grant = |response: &Response| matches!(response, Response::States(answer) if answer.app_state.grant.is_some());
+        let is_confirmed = self.is_claimed_by_correct_peer(&request, has_grant).await;
+        is_confirmed
+            .then_some(())
+            .ok_or(Refusal::UnknownApp { app_id })
     }
 
     /// Puts `grant` in force without its app, unless a later one is.
@@ -67,7 +96,7 @@ impl Validator {
 
     /// Verifies the grants again that were stored under an earlier admin key, which ends the keys of
     /// the apps whose grants the amendment has not kept (V4).
-    pub(crate) fn rank_stored_grants(&self) {
+    pub(crate) fn rank_stored_grants(self: &Arc<Self>) {
         let network = &self.network.get_latest();
         let admin_epoch = network.find_admin_epoch();
         if admin_epoch == Epoch::FIRST {
@@ -80,13 +109,21 @@ impl Validator {
         // The app's own grant may be a kept one that a discarded one had outranked.
         let accounts =
             (grants.iter()).filter_map(|grant| self.admission.find_account(grant.app_id));
-        let presented = Vec::from_iter(accounts.map(|account| account.grant.clone()));
-        let grants = [grants, presented].concat();
-        let records =
-            Vec::from_iter((grants.iter()).flat_map(|grant| grant.create_record(network)));
-        if !records.is_empty() {
-            // After a refusal, the next call tries again.
-            let _ = self.log.append_unawaited(&records);
+        let presented = Vec::from_iter(accounts.flat_map(|account| {
+            let last = account.keys.presented_grant.lock().as_deref().cloned();
+            [account.grant.clone()].into_iter().chain(last)
+        }));
+        let all_grants = grants.iter().chain(&presented);
+        let records = Vec::from_iter(all_grants.flat_map(|grant| grant.create_record(network)));
+        // After a refusal, the next call tries again.
+        if records.is_empty() || self.log.append_unawaited(&records).is_err() {
+            return;
+        }
+        for previous in grants {
+            // The app may have presented the restored grant to few validators.
+            if self.log.lock_app(previous.app_id).grant.as_ref() != Some(&previous) {
+                self.forward_grant(previous.app_id);
+            }
         }
     }
 
@@ -98,7 +135,7 @@ impl Validator {
     }
 
     /// Applies the grants that catch-up has stored, and logs the debts that have changed.
-    pub(crate) fn sync_accounts(&self) {
+    pub(crate) fn sync_accounts(self: &Arc<Self>) {
         self.rank_stored_grants();
         for account in self.admission.list_accounts() {
             let (app_id, state) = (account.app_id, self.log.lock_app(account.app_id));

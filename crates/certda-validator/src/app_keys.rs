@@ -1,6 +1,8 @@
 //! What an app's account keeps about its keys, so that no request needs the app's state for that.
 
-use certda_core::{AppId, Delegation, KeyRank, NetworkId, Refusal, SignerTable, to_milliseconds};
+use certda_core::{
+    AppGrant, AppId, Delegation, KeyRank, NetworkId, Refusal, SignerTable, to_milliseconds,
+};
 use certda_net::RateLimiter;
 use parking_lot::Mutex;
 use std::sync::{Arc, OnceLock};
@@ -25,6 +27,8 @@ pub(crate) struct AppKeys {
     recent_signatures: Mutex<Option<(Instant, u32)>>,
     /// Empty for an app that has never delegated, whose requests therefore take no lock here.
     writer_keys: OnceLock<Box<Mutex<WriterKeys>>>,
+    /// That of the last authentication, if it is not the one that opened the account.
+    pub presented_grant: Mutex<Option<Box<AppGrant>>>,
 }
 
 struct WriterKeys {

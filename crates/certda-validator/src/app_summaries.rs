@@ -6,8 +6,8 @@ use crate::peers::PeerError;
 use crate::tuning::SUBMISSION_POLL_INTERVAL;
 use crate::validator::Validator;
 use certda_core::{
-    AppId, AppSummariesPage, AppSummary, BootId, List, LockKind, MAX_LIST_LENGTH, Refusal, Request,
-    Response, ValidatorIndex, hash_pending_state,
+    AppId, AppState, AppSummariesPage, AppSummary, BootId, List, LockKind, MAX_LIST_LENGTH,
+    Refusal, Request, Response, ValidatorIndex, hash_pending_state,
 };
 use std::collections::BTreeMap;
 use tokio::sync::Mutex;
@@ -47,6 +47,7 @@ impl MergedStates {
 impl Validator {
     pub(crate) fn list_app_summaries(&self, after: Option<AppId>) -> Result<Response, Refusal> {
         self.check_has_locks()?;
+        let grant_digest = self.get_grant_digest();
         let apps = self.log.lock_apps();
         let mut remaining = apps.list_admitted(after);
         let (mut summaries, mut pending_count) = (Vec::new(), 0);
@@ -61,6 +62,7 @@ impl Validator {
             boot_id: self.boot_id,
             apps: List(summaries),
             has_more: remaining.next().is_some(),
+            grant_digest,
         }))
     }
 
@@ -74,13 +76,7 @@ impl Validator {
     ) -> Result<BootId, PeerError> {
         let mut cursor = PageCursor::new(after);
         loop {
-            let request = Request::ListAppSummaries {
-                after: cursor.after,
-            };
-            let Response::AppSummaries(page) = self.call_peer(peer, &request).await? else {
-                return Err(PeerError::UnexpectedResponse);
-            };
-            cursor.advance_past_page(page.boot_id, &page.apps.0, page.has_more)?;
+            let page = self.fetch_summaries(peer, &mut cursor).await?;
             let app_ids = self.wait_for_coverage(page.apps.0, merged_states).await;
             (self.merge_selected_apps(peer, page.boot_id, &app_ids, merge_lock, merged_states))
                 .await?;
@@ -89,6 +85,22 @@ impl Validator {
                 return Ok(page.boot_id);
             }
         }
+    }
+
+    /// Returns the page at `cursor`, and advances that.
+    pub(crate) async fn fetch_summaries(
+        &self,
+        peer: ValidatorIndex,
+        cursor: &mut PageCursor,
+    ) -> Result<AppSummariesPage, PeerError> {
+        let request = Request::ListAppSummaries {
+            after: cursor.after,
+        };
+        let Response::AppSummaries(page) = self.call_peer(peer, &request).await? else {
+            return Err(PeerError::UnexpectedResponse);
+        };
+        cursor.advance_past_page(page.boot_id, &page.apps.0, page.has_more)?;
+        Ok(page)
     }
 
     /// Under load a peer is always a few writes ahead, whose certificates the apps send to this validator
@@ -120,7 +132,25 @@ impl Validator {
         });
     }
 
-    /// The peer must deliver every one of `app_ids`, so invented summaries end its answer.
+    /// Returns the states of a prefix of `app_ids`, and removes that. The peer must deliver every one,
+    /// so invented summaries end its answer.
+    pub(crate) async fn fetch_selected_apps(
+        &self,
+        peer: ValidatorIndex,
+        boot_id: BootId,
+        app_ids: &mut &[AppId],
+    ) -> Result<Vec<(AppId, AppState)>, PeerError> {
+        let request = Request::CatchUpApps {
+            app_ids: List(app_ids.to_vec()),
+        };
+        let page = self.fetch_apps_page(peer, &request).await?;
+        let received_ids = Vec::from_iter(page.apps.0.iter().map(|(app_id, _)| *app_id));
+        *app_ids = (app_ids.strip_prefix(&received_ids[..]))
+            .filter(|_| page.boot_id == boot_id && !received_ids.is_empty())
+            .ok_or(PeerError::UnexpectedResponse)?;
+        Ok(page.apps.0)
+    }
+
     async fn merge_selected_apps(
         &self,
         peer: ValidatorIndex,
@@ -130,19 +160,14 @@ impl Validator {
         merged_states: &MergedStates,
     ) -> Result<(), PeerError> {
         while !app_ids.is_empty() {
-            let request = Request::CatchUpApps {
-                app_ids: List(app_ids.to_vec()),
-            };
-            let page = self.fetch_apps_page(peer, &request).await?;
-            let received_ids = Vec::from_iter(page.apps.0.iter().map(|(app_id, _)| *app_id));
-            app_ids = (app_ids.strip_prefix(&received_ids[..]))
-                .filter(|_| page.boot_id == boot_id && !received_ids.is_empty())
-                .ok_or(PeerError::UnexpectedResponse)?;
+            let apps = self
+                .fetch_selected_apps(peer, boot_id, &mut app_ids)
+                .await?;
             // Computed here, because the peer's summaries need not match what it delivers.
-            let hashes = (page.apps.0.iter())
+            let hashes = (apps.iter())
                 .filter_map(|(app_id, state)| Some((*app_id, hash_pending_state(state)?)));
             let hashes = hashes.collect();
-            (self.merge_page(page.apps.0, LockKind::Restart, merge_lock)).await?;
+            (self.merge_page(apps, LockKind::Restart, merge_lock)).await?;
             merged_states.insert_hashes(hashes);
         }
         Ok(())

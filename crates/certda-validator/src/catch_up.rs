@@ -23,7 +23,7 @@ const MAX_FULL_PASS_ROUND_PAUSE: Duration = Duration::from_secs(4);
 /// With `f` peers down a pass cannot complete, and a validator that votes repeats it this rarely.
 const MAX_BACKGROUND_ROUND_PAUSE: Duration = Duration::from_secs(30);
 /// The page after this id is empty, so a query for it returns only the peer's boot id.
-const LAST_APP_ID: AppId = AppId([u8::MAX; 32]);
+pub(crate) const LAST_APP_ID: AppId = AppId([u8::MAX; 32]);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct CatchUpStatus {

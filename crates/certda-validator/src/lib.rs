@@ -27,6 +27,7 @@ mod expiry;
 mod forced_recovery;
 mod governance;
 mod grant_forwarding;
+mod grant_sync;
 mod group_commit;
 mod intent_omission;
 mod intents;

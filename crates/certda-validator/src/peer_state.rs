@@ -1,5 +1,6 @@
 //! Verifies and merges the heads, locks, rounds, marks and intents that one peer reports (S8, S18).
 
+use crate::accounts::is_unknown_app;
 use crate::epochs::BLOCKING_CONFIRMATION_TIMEOUT;
 use crate::peers::PeerError;
 use crate::validator::Validator;
@@ -175,7 +176,10 @@ impl Validator {
                     }
                     uncounted.push(*app_id);
                 }
-                additions.extend((!added.is_empty()).then_some((own.intents.round, added)));
+                // After a loss, the only report of an app may stand for a lost vote.
+                let needs_valid_grant = kind == LockKind::Restart && is_unknown_app(own);
+                let addition = (own.intents.round, needs_valid_grant, added);
+                additions.extend((!addition.2.is_empty()).then_some(addition));
             }
         }
         if additions.is_empty() {
@@ -183,7 +187,13 @@ impl Validator {
         }
         let network = self.network.get_latest();
         let verify_records = move || {
-            let verify = |(round, added)| verify_app_records(&network, round, added);
+            let verify = |(round, needs_valid_grant, added)| {
+                let records = verify_app_records(&network, round, added)?;
+                match needs_valid_grant && records.iter().any(is_discarded_grant) {
+                    true => Some(Vec::new()),
+                    false => Some(records),
+                }
+            };
             (additions.into_iter().map(verify)).collect::<Option<Vec<_>>>()
         };
         let records = (self.environment.run_job(JobClass::Compute, verify_records)).await;
@@ -191,6 +201,10 @@ impl Validator {
         self.log.append(&mut self.log.lock_apps(), &records)?;
         Ok(uncounted)
     }
+}
+
+fn is_discarded_grant(record: &Record) -> bool {
+    matches!(record, Record::RankedGrant { standing, .. } if standing.is_discarded())
 }
 
 /// The valid ones among one app's `records`, or `None` if no correct peer reports them. A correct

@@ -10,6 +10,7 @@ use crate::expiry::Expiry;
 use crate::forced_recovery::ForcedRecoveryError;
 use crate::governance::Governance;
 use crate::grant_forwarding::UnsentGrants;
+use crate::grant_sync::GrantDigestCache;
 use crate::link_monitor::LinkMonitor;
 use crate::log::Log;
 use crate::metrics::Metrics;
@@ -98,6 +99,7 @@ pub struct Validator {
     pub(crate) expiry: Expiry,
     pub(crate) governance: Governance,
     pub(crate) unsent_grants: UnsentGrants,
+    pub(crate) grant_digest: GrantDigestCache,
     pub(crate) health: Health,
     pub(crate) links: LinkMonitor,
     pub(crate) metrics: Metrics,
@@ -189,6 +191,7 @@ impl Validator {
             repair: Repair::new(network.thresholds(), &limits),
             expiry: Expiry::default(),
             governance: Governance::new(store.read_agreement()?),
+            grant_digest: GrantDigestCache::default(),
             unsent_grants: UnsentGrants::default(),
             health: Health::default(),
             links: LinkMonitor::new(network.thresholds()),
@@ -224,6 +227,7 @@ impl Validator {
         environment.spawn(validator.clone().run_anti_entropy(opened.is_first_open));
         environment.spawn(validator.clone().run_repair_requests());
         environment.spawn(validator.clone().run_account_sync());
+        environment.spawn(validator.clone().run_grant_sync());
         environment.spawn(validator.clone().run_governance());
         validator.spawn_directory_tasks();
         let scheduled = validator.clone();

@@ -169,3 +169,23 @@ fn an_equivocation_proof_needs_two_signatures_under_one_delegation() {
     let artifact = Artifact::from_bytes(&bytes, network.id()).unwrap();
     assert!(artifact.verify(&network).is_ok());
 }
+
+#[test]
+#[should_panic(expected = "known issue: a delegation discards the proof")]
+fn known_issue_an_equivocation_proof_outlasts_a_delegation() {
+    let network = testing::create_network(4, Parameters::default());
+    let key = create_writer_key(&network, 2, 1);
+    let [first, second] =
+        [1, 2].map(|byte| SignedHeader::sign(&key, network.id(), create_header(byte), TIMESTAMP));
+    let mut state = AppState::EMPTY;
+    state.apply_record(&Record::Equivocation(EquivocationProof { first, second }));
+    assert!(state.equivocation.is_some());
+    state.apply_record(&Record::Delegation {
+        app_id: key.get_app_id(),
+        delegation: *create_writer_key(&network, 3, 2).get_delegation().unwrap(),
+    });
+    assert!(
+        state.equivocation.is_some(),
+        "known issue: a delegation discards the proof"
+    );
+}

@@ -193,9 +193,11 @@ async fn temporarily_refused_authentication_is_repeated() {
     let credential = fixture.create_credential(0, &create_admin_key());
     let request = create_app_request(&credential);
     pool.add_credential(credential);
-    assert_eq!(
-        pool.call(VALIDATOR, &request).await,
-        Err(Refusal::Overloaded.into())
+    // The refusal has ended by the time of the answer, so the call does not report it.
+    let result = pool.call(VALIDATOR, &request).await;
+    assert!(
+        matches!(result, Err(CallError::Unreachable { .. })),
+        "{result:?}"
     );
     assert_eq!(pool.call(VALIDATOR, &request).await, Ok(Response::Done));
 }

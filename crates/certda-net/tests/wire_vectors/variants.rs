@@ -286,6 +286,7 @@ pub fn list_responses() -> Vec<Response> {
                 }),
             )]),
             has_more: false,
+            grant_digest: [0xd9; 32],
         }),
         Response::Amendments(List(vec![create_amendment()])),
         Response::AmendmentLock {

@@ -210,6 +210,7 @@ fn convert_apps_page(request: &Request, mut page: AppsPage) -> Response {
                 boot_id: page.boot_id,
                 apps: List(summaries.collect()),
                 has_more: page.has_more,
+                grant_digest: [0; 32],
             })
         }
         _ => Response::Apps(page),

@@ -30,6 +30,9 @@ impl Validator {
         delegation: Option<&Delegation>,
         subject: &Subject,
     ) -> Result<Response, Refusal> {
+        if self.is_unproven_app(grant) {
+            return Ok(Response::Promises(List(vec![None])));
+        }
         let account = self.open_account(grant.clone())?;
         match delegation.map(|own| self.store_delegation(&account, *own)) {
             // A validator with a full disk accepts no new write either.
@@ -47,6 +50,24 @@ impl Validator {
         let certified = stored.iter().find(|own| own.subject == subject);
         let claim = claim.max(certified.map(|own| own.timestamp));
         Ok(Response::Promises(List(vec![claim])))
+    }
+
+    /// Whether the responses of `f + 1` peers to `request` pass `has_claim`.
+    pub(crate) async fn is_claimed_by_correct_peer(
+        &self,
+        request: &Request,
+        has_claim: impl Fn(&Response) -> bool,
+    ) -> bool {
+        let mut responses: FuturesUnordered<_> = (self.shuffle_peers().into_iter())
+            .map(|peer| self.call_peer_within(COMPLETION_CALL_TIMEOUT, peer, request))
+            .collect();
+        let mut missing_count = self.network.thresholds().max_faulty() + 1;
+        while (1..=responses.len()).contains(&missing_count) {
+            if let Some(Ok(response)) = responses.next().await {
+                missing_count -= usize::from(has_claim(&response));
+            }
+        }
+        missing_count == 0
     }
 
     /// Refuses unless this validator or `f + 1` others claim `subject` from `signed_at` or later.
@@ -81,16 +102,9 @@ impl Validator {
             delegation: delegation.map(Box::new),
             subject: Box::new(subject),
         };
-        let mut responses: FuturesUnordered<_> = (self.shuffle_peers().into_iter())
-            .map(|peer| self.call_peer_within(COMPLETION_CALL_TIMEOUT, peer, &request))
-            .collect();
-        let mut missing_count = self.network.thresholds().max_faulty() + 1;
-        while (1..=responses.len()).contains(&missing_count) {
-            if let Some(Ok(Response::Promises(List(claims)))) = responses.next().await {
-                missing_count -= usize::from(is_claim(claims.first().copied().flatten()));
-            }
-        }
-        (missing_count == 0).then_some(()).ok_or_else(|| {
+        let has_claim = |response: &Response| matches!(response, Response::Promises(List(claims)) if is_claim(claims.first().copied().flatten()));
+        let is_claimed = self.is_claimed_by_correct_peer(&request, has_claim).await;
+        is_claimed.then_some(()).ok_or_else(|| {
             let cause = format!(
                 "the key of app {app_id} has ended, and too few validators claim its proposal from {signed_at}"
             );

@@ -86,6 +86,10 @@ impl Validator {
             let app_id = subject.app_id();
             return Err(Refusal::InvalidGrant { app_id });
         }
+        if self.is_unproven_app(&completion.grant) {
+            completer.charge_cost(POLL_COST);
+            self.confirm_app(subject.app_id()).await?;
+        }
         let account = self.open_account(completion.grant)?;
 
         let status = self.read_blob_status(subject.blob_id()).await?;

@@ -158,6 +158,9 @@ impl Validator {
                 && grant.app_id == app_id
                 && let Ok(record) = grant.create_record(&self.network.get_latest())
             {
+                if self.is_unproven_app(&grant) {
+                    self.confirm_app(app_id).await?;
+                }
                 self.log.write(&[record]).await?;
                 return self.open_account(grant);
             }

@@ -14,17 +14,41 @@ const MAX_APP_COUNT: usize = 32_768;
 pub(super) struct AuthenticatedApp {
     pub account: Arc<AppAccount>,
     pub key_rank: KeyRank,
+    /// The app's last `Authenticate` had a grant that this validator could not verify yet.
+    has_refused_grant: bool,
 }
 
 impl AuthenticatedApp {
     /// A connection whose key a delegation has replaced may use nothing of the app's account.
     pub fn check_key(&self) -> Result<(), Refusal> {
+        if self.has_refused_grant {
+            let app_id = self.account.app_id;
+            return Err(Refusal::UnknownApp { app_id });
+        }
         self.account.keys.check_rank(self.key_rank)
     }
 }
 
 impl ValidatorSession {
     pub(super) fn authenticate(&self, authentication: Authentication) -> Result<(), Refusal> {
+        let app_id = authentication.principal.get_app_id();
+        self.admit_principal(authentication).inspect_err(|refusal| {
+            let state = &mut *self.state.lock();
+            state.is_penalized = true;
+            match (app_id, refusal) {
+                (Some(app_id), Refusal::KeyReplaced { .. }) => {
+                    state.replaced_key = Some((app_id, refusal.clone()));
+                }
+                (Some(app_id), Refusal::InvalidGrant { .. }) => {
+                    state.replaced_key.take_if(|(own, _)| *own == app_id);
+                    (state.apps.entry(app_id)).and_modify(|app| app.has_refused_grant = true);
+                }
+                _ => {}
+            }
+        })
+    }
+
+    fn admit_principal(&self, authentication: Authentication) -> Result<(), Refusal> {
         let validator = &self.validator;
         authentication.verify(&validator.network, &self.binding)?;
         let delegation = authentication.principal.get_delegation().copied();
@@ -41,14 +65,19 @@ impl ValidatorSession {
             Principal::App(grant) | Principal::Writer(grant, _) => grant,
         };
         let app_id = grant.app_id;
-        let account = validator.open_client_account(grant)?;
+        let account = validator.open_client_account(grant.clone())?;
         validator.admit_key(&account, delegation.as_ref())?;
+        *account.keys.presented_grant.lock() = (grant != account.grant).then(|| Box::new(grant));
         let mut state = self.state.lock();
         if state.apps.len() >= MAX_APP_COUNT {
             return Err(Refusal::Overloaded);
         }
         let key_rank = (state.apps.get(&app_id)).map_or(key_rank, |own| own.key_rank.max(key_rank));
-        let app = AuthenticatedApp { account, key_rank };
+        let app = AuthenticatedApp {
+            account,
+            key_rank,
+            has_refused_grant: false,
+        };
         if state.peer.is_none() && state.owner.is_none() {
             state.set_owner(&self.connection, app.clone());
         }
@@ -60,22 +89,19 @@ impl ValidatorSession {
         Ok(())
     }
 
+    /// A refusal that may end is `UnknownApp`, after which a client authenticates the app again.
     pub(super) async fn get_account(&self, app_id: AppId) -> Result<Arc<AppAccount>, Refusal> {
-        let (app, refusal) = {
+        let result = {
             let state = self.state.lock();
-            (
-                state.apps.get(&app_id).cloned(),
-                state.authentication_refusal.clone(),
-            )
+            match (state.apps.get(&app_id), &state.replaced_key) {
+                (Some(app), _) => app.check_key().map(|()| app.account.clone()),
+                (None, Some((own, refusal))) if *own == app_id => Err(refusal.clone()),
+                (None, _) => Err(Refusal::UnknownApp { app_id }),
+            }
         };
-        match app {
-            Some(app) => match app.check_key() {
-                Ok(()) => Ok(app.account),
-                Err(refusal) => Err(self.delay_refusal(refusal).await),
-            },
-            None => Err(self
-                .delay_refusal(refusal.unwrap_or(Refusal::UnknownApp { app_id }))
-                .await),
+        match result {
+            Ok(account) => Ok(account),
+            Err(refusal) => Err(self.delay_refusal(refusal).await),
         }
     }
 

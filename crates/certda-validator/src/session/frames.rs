@@ -35,9 +35,9 @@ impl SessionState {
             match (best, key_check) {
                 (Some(app), Ok(())) if count_connections(app) >= other_count => {}
                 (Some(app), _) => self.set_owner(connection, app.clone()),
-                (None, key_check) => {
+                (None, _) => {
                     connection.set_owner(ConnectionOwner::from_source(source));
-                    (self.owner, self.authentication_refusal) = (None, key_check.err());
+                    (self.owner, self.is_penalized) = (None, true);
                 }
             }
         }
@@ -96,29 +96,23 @@ impl ValidatorSession {
     ) -> Result<Reservation, Refusal> {
         let (admission, metrics) = (&self.validator.admission, &self.validator.metrics);
         let (connection, frame_bytes) = (&self.connection, metadata.payload_bytes);
-        let (peer, owner, authentication_refusal) = {
+        let (peer, owner, is_penalized) = {
             let mut state = self.state.lock();
             let owner = state.select_owner(connection, self.source).cloned();
-            (state.peer, owner, state.authentication_refusal.clone())
+            (state.peer, owner, state.is_penalized)
         };
         match peer {
             Some(_) => metrics.peer_request_bytes.inc_by(frame_bytes as u64),
             None => metrics.client_request_bytes.inc_by(frame_bytes as u64),
         };
-        let result = match (peer, owner, authentication_refusal) {
-            (Some(peer), ..) => admission.admit_peer_frame(peer, frame_bytes).await,
-            (_, Some(owner), _) => (admission.admit_app_frame(connection, &owner, &metadata)).await,
-            (.., None) => {
-                admission
-                    .admit_anonymous_frame(connection, frame_bytes)
-                    .await
-            }
-            (.., Some(refusal)) => {
-                admission.wait_for_penalty(connection).await;
-                (admission
-                    .admit_anonymous_frame(connection, frame_bytes)
-                    .await)
-                    .or(Err(refusal))
+        let result = match (peer, owner) {
+            (Some(peer), _) => admission.admit_peer_frame(peer, frame_bytes).await,
+            (_, Some(owner)) => (admission.admit_app_frame(connection, &owner, &metadata)).await,
+            (None, None) => {
+                if is_penalized {
+                    admission.wait_for_penalty(connection).await;
+                }
+                (admission.admit_anonymous_frame(connection, frame_bytes)).await
             }
         };
         result.inspect_err(|refusal| metrics.count_refusal(refusal))

@@ -37,8 +37,10 @@ struct SessionState {
     /// The app of `ConnectionOwner::App`, and the result of its `track_connection`.
     owner: Option<(AuthenticatedApp, Arc<()>)>,
     peer: Option<ValidatorIndex>,
-    /// Explains later refusals better than "unknown app" does.
-    authentication_refusal: Option<Refusal>,
+    /// An authentication was refused, or the last key has ended. A frame then costs a penalty, unless it has an owner.
+    is_penalized: bool,
+    /// The last app that has presented a replaced key, and that refusal, which is final.
+    replaced_key: Option<(AppId, Refusal)>,
     /// The reservation of the frame that was admitted last. Only its permit owns it, because a
     /// payload that does not decode never reaches `handle_request`.
     reservation: Weak<Reservation>,
@@ -187,10 +189,7 @@ impl ValidatorSession {
         let validator = &self.validator;
         match request {
             Request::Authenticate(authentication) => {
-                let result = self.authenticate(authentication);
-                result.inspect_err(|refusal| {
-                    self.state.lock().authentication_refusal = Some(refusal.clone())
-                })?;
+                self.authenticate(authentication)?;
                 Ok(Response::Done)
             }
             Request::SubmitCertificate {

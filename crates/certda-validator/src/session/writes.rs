@@ -28,7 +28,9 @@ impl ValidatorSession {
     /// The app is that of [`find_writing_app`], and a submission is one-way.
     pub(super) fn start_write(
         self: Arc<Self>,
-        AuthenticatedApp { account, key_rank }: AuthenticatedApp,
+        AuthenticatedApp {
+            account, key_rank, ..
+        }: AuthenticatedApp,
         request: Request,
         responder: Responder,
         frame_bytes: usize,

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 pub const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
 pub const START: Timestamp = Timestamp(1_800_000_000_000);
-const BINDING: ChannelBinding = [0; 32];
+pub const BINDING: ChannelBinding = [0; 32];
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -191,6 +191,7 @@ impl Transport for Host {
                 boot_id: BootId::ZERO,
                 apps: List(summaries.collect()),
                 has_more: false,
+                grant_digest: [0; 32],
             };
             return ready(Ok(Response::AppSummaries(page))).boxed();
         }

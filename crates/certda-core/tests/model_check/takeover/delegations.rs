@@ -126,7 +126,7 @@ fn random_runs_of_four_writers_with_two_keys() {
 /// The stated limit: until the mark, a liar can make the next writer sign the thief's header.
 #[test]
 #[should_panic(expected = "violated: no earlier block takes a sequence")]
-fn a_thief_is_harmless_only_after_the_mark() {
+fn known_issue_a_thief_is_harmless_before_the_mark() {
     check_scenario(Scenario {
         mutation: Some(Mutation::EarlyThief),
         ..DELEGATION
