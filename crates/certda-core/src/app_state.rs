@@ -4,7 +4,7 @@ use crate::{
     AppGrant, AppId, AttestedHeaders, Certificate, Debt, Delegation, EquivocationProof,
     GrantStanding, Intent, Intents, KeyRank, LOCK_WINDOW, Lock, LockKind, Locks, Mark, Network,
     Quota, Record, Refusal, RoundPromise, StateHeader, StateProposal, StateRenewal, Timestamp,
-    UnresolvedVotes, ValidatorIndex, Verified, WriterSignature,
+    UnresolvedVotes, ValidatorIndex, Verified, WriterSignature, compare_grants,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::borrow::BorrowMut;
@@ -299,8 +299,7 @@ impl AppState {
     /// replaces no other, since the thief of an earlier admin key can sign any.
     pub fn is_new_grant(&self, grant: &AppGrant, standing: GrantStanding) -> bool {
         self.grant.as_ref().is_none_or(|current| {
-            let order =
-                (self.grant_standing.cmp(&standing)).then_with(|| current.compare_rank(grant));
+            let order = compare_grants((self.grant_standing, current), (standing, grant));
             order.is_lt() && (!standing.is_discarded() || current == grant)
         })
     }

@@ -2,6 +2,7 @@
 
 use crate::{AdminChange, AppGrant, Ed25519PublicKey, Epoch, Network, Quota, Record, Refusal};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::cmp::Ordering;
 
 /// Orders one app's grants before their serial numbers do. A stored grant keeps its standing, so
 /// that the order of the records in a log does not matter.
@@ -38,6 +39,14 @@ impl GrantStanding {
             standing => Record::RankedGrant { grant, standing },
         }
     }
+}
+
+/// The order of one app's grants, of which the highest is in force (S19).
+pub fn compare_grants(
+    (left_standing, left): (GrantStanding, &AppGrant),
+    (right_standing, right): (GrantStanding, &AppGrant),
+) -> Ordering {
+    (left_standing.cmp(&right_standing)).then_with(|| left.compare_rank(right))
 }
 
 impl Default for GrantStanding {

@@ -1,14 +1,19 @@
 //! Finds the app directories, and reads what identifies each one and authorizes its writes.
 
 use crate::directory_cache::{DirectoryCache, ListedDirectory};
+use crate::isolated_reads::{IsolatedReads, PathResult, create_stall_error};
 use crate::token_file::{Token, read_app_token};
 use crate::{APP_TOKEN_FILE, StartError};
-use certda_client::{APP_KEY_FILE, DELEGATION_FILE, FileError, WRITER_KEY_FILE, read_writer_key};
-use certda_core::{AppId, AppSigner, KeyRank};
+use certda_client::{
+    APP_GRANT_FILE, APP_KEY_FILE, DELEGATION_FILE, FileError, WRITER_KEY_FILE, read_grant_file,
+    read_writer_key,
+};
+use certda_core::{AppGrant, AppId, AppSigner, KeyRank, WriterKey};
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 /// Where a gateway finds its apps. Without any, it is read-only.
 #[derive(Clone, Default)]
@@ -33,36 +38,91 @@ impl DirectoryIdentity {
     }
 }
 
+#[derive(Clone)]
+pub struct ListedKey {
+    pub identity: DirectoryIdentity,
+    pub key: Arc<WriterKey>,
+}
+
+impl PartialEq for ListedKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.identity == other.identity
+    }
+}
+
 #[derive(Clone, PartialEq)]
 pub struct AppDirectory {
     pub has_key_file: bool,
-    pub identity: Result<DirectoryIdentity, FileError>,
+    pub key: Result<ListedKey, FileError>,
+    pub grant: Result<Arc<AppGrant>, FileError>,
     pub token: Token,
 }
 
 pub type Listing = BTreeMap<PathBuf, AppDirectory>;
 
-impl AppSources {
-    /// By canonical path, so a directory that is named twice counts once. Blocks on the file system.
+#[derive(Default)]
+pub struct DirectoryLister {
+    cache: Arc<DirectoryCache>,
+    named_reads: IsolatedReads<Option<ListedDirectory>>,
+    parent_reads: IsolatedReads<Result<Vec<PathBuf>, String>>,
+    child_reads: IsolatedReads<Option<ListedDirectory>>,
+}
+
+impl DirectoryLister {
+    /// By canonical path, so a directory that is named twice counts once.
     /// If `parent_directory` cannot be listed, returns that error and reads `held_paths` instead.
-    pub(crate) fn list_directories(
-        &self,
-        held_paths: Vec<PathBuf>,
-        cache: &mut DirectoryCache,
+    pub async fn list_directories(
+        &mut self,
+        sources: &AppSources,
+        held_paths: impl FnOnce() -> Vec<PathBuf>,
     ) -> (Listing, Option<StartError>) {
-        let named_paths = self.directories.iter();
-        let mut listing =
-            Vec::from_iter(named_paths.filter_map(|path| read_listed_path(path, false)));
-        let mut error = None;
-        if let Some(directory) = self.parent_directory.clone() {
-            let children = list_children(&directory).unwrap_or_else(|cause| {
-                error = Some(StartError::ListApps { directory, cause });
-                held_paths
+        let (children, error) = match self.list_parent(sources).await {
+            Ok(children) => (children, None),
+            Err(error) => (held_paths(), Some(error)),
+        };
+        self.cache.begin_scan(&children);
+        let cache = self.cache.clone();
+        let read_child =
+            move |path: &Path| cache.read_directory(path, |path| read_listed_path(path, true));
+        let read_named = |path: &Path| read_listed_path(path, false);
+        let (named, children) = tokio::join!(
+            (self.named_reads).read_paths(sources.directories.clone(), read_named),
+            self.child_reads.read_paths(children, read_child)
+        );
+        let listing =
+            (named.into_iter().chain(children)).filter_map(|(path, result)| match result {
+                PathResult::Current(listed) => listed,
+                PathResult::Stalled(last) => Some(describe_stalled_directory(
+                    last.flatten()
+                        .map_or(path, |(canonical_path, _)| canonical_path),
+                )),
             });
-            listing.extend(cache.read_directories(children, |path| read_listed_path(path, true)));
-        }
-        (Listing::from_iter(listing), error)
+        (listing.collect(), error)
     }
+
+    async fn list_parent(&mut self, sources: &AppSources) -> Result<Vec<PathBuf>, StartError> {
+        let parent = Vec::from_iter(sources.parent_directory.clone());
+        let read_path = |path: &Path| list_children(path).map_err(|error| error.to_string());
+        let (directory, cause) = match self.parent_reads.read_paths(parent, read_path).await.pop() {
+            None => return Ok(Vec::new()),
+            Some((_, PathResult::Current(Ok(children)))) => return Ok(children),
+            Some((path, PathResult::Current(Err(cause)))) => (path, io::Error::other(cause)),
+            Some((path, PathResult::Stalled(_))) => (path, ErrorKind::TimedOut.into()),
+        };
+        Err(StartError::ListApps { directory, cause })
+    }
+}
+
+/// The app stays held, and its token may have been replaced.
+fn describe_stalled_directory(path: PathBuf) -> ListedDirectory {
+    let error = create_stall_error(&path);
+    let directory = AppDirectory {
+        has_key_file: true,
+        key: Err(error.clone()),
+        grant: Err(error.clone()),
+        token: Token::Unreadable(error),
+    };
+    (path, directory)
 }
 
 pub fn read_listed_path(path: &Path, needs_key_file: bool) -> Option<ListedDirectory> {
@@ -73,10 +133,14 @@ pub fn read_listed_path(path: &Path, needs_key_file: bool) -> Option<ListedDirec
     })
 }
 
+/// The token is read after the key, so a token that was replaced first never authorizes the new key.
 fn read_directory(path: &Path) -> AppDirectory {
+    let grant_path = path.join(APP_GRANT_FILE);
+    let read_grant = |()| read_grant_file(&grant_path).map(Arc::new);
     AppDirectory {
         has_key_file: has_key_file(path),
-        identity: read_identity(path),
+        key: read_key(path),
+        grant: refuse_special_file(&grant_path).and_then(read_grant),
         token: read_app_token(&path.join(APP_TOKEN_FILE)),
     }
 }
@@ -97,7 +161,7 @@ fn has_key_file(directory: &Path) -> bool {
     })
 }
 
-/// Opening a named pipe would block the scan of all apps. The caller's read reports a missing file.
+/// Opening a named pipe would block a thread. The caller's read reports a missing file.
 pub fn refuse_special_file(path: &Path) -> Result<(), FileError> {
     match path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
         true => Err(FileError::new(path, "expected a regular file")),
@@ -105,18 +169,20 @@ pub fn refuse_special_file(path: &Path) -> Result<(), FileError> {
     }
 }
 
-fn read_identity(directory: &Path) -> Result<DirectoryIdentity, FileError> {
+fn read_key(directory: &Path) -> Result<ListedKey, FileError> {
     for name in [APP_KEY_FILE, WRITER_KEY_FILE, DELEGATION_FILE] {
         refuse_special_file(&directory.join(name))?;
     }
     let key = read_writer_key(directory)?;
     let metadata = (directory.metadata()).map_err(|error| FileError::new(directory, error))?;
-    Ok(DirectoryIdentity {
+    let identity = DirectoryIdentity {
         app_id: key.get_app_id(),
         key_rank: key.get_key_rank(),
         device: metadata.dev(),
         inode: metadata.ino(),
-    })
+    };
+    let key = Arc::new(key);
+    Ok(ListedKey { identity, key })
 }
 
 #[cfg(test)]

@@ -1,19 +1,18 @@
-//! Keeps the held apps equal to the app directories, and the tokens equal to their files. A directory
-//! that cannot be opened gets a warning and is tried again at every scan; it does not affect the others.
+//! Keeps the held apps equal to the app directories, and the tokens and grants equal to their files.
+//! A directory that cannot be opened gets a warning and is tried again at every scan; it does not affect the others.
 
 use crate::app_directories::{
-    AppDirectory, AppSources, DirectoryIdentity, Listing, refuse_special_file,
+    AppDirectory, AppSources, DirectoryIdentity, DirectoryLister, ListedKey, Listing,
 };
 use crate::context::GatewayContext;
-use crate::directory_cache::DirectoryCache;
 use crate::held_apps::HeldApp;
+use crate::isolated_reads::{IsolatedReads, PathResult, create_stall_error};
 use crate::preemption::Preemption;
 use crate::retrieval_budget::AppRetrievalBudget;
 use crate::token_file::{Token, read_gateway_token};
 use crate::{APP_TOKEN_FILE, GatewayConfig, StartError};
-use certda_client::{APP_GRANT_FILE, FileError, NO_TOKEN, WriteError, Writer};
-use certda_core::AppId;
-use certda_net::{JobClass, get_system_environment};
+use certda_client::{NO_TOKEN, WriteError, Writer};
+use certda_core::{AppGrant, AppId, WriterKey};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -22,13 +21,21 @@ use std::time::Duration;
 use tokio::sync::Notify;
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a scan looks for the epoch of a grant's admin key.
+const EPOCH_UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
+
+struct HeldDirectory {
+    identity: DirectoryIdentity,
+    grant: Arc<AppGrant>,
+}
 
 pub struct AppScanner {
     context: Arc<GatewayContext>,
     sources: AppSources,
     token_file: Option<PathBuf>,
-    held_directories: BTreeMap<PathBuf, DirectoryIdentity>,
-    cache: DirectoryCache,
+    held_directories: BTreeMap<PathBuf, HeldDirectory>,
+    lister: DirectoryLister,
+    token_reads: IsolatedReads<Token>,
     /// The previous scan's, so that a lasting problem is logged once.
     warnings: BTreeSet<String>,
     /// The first scan may add hundreds of apps, so only later additions are logged.
@@ -47,7 +54,8 @@ impl AppScanner {
             sources: config.apps.clone(),
             token_file: config.token_file.clone(),
             held_directories: BTreeMap::new(),
-            cache: DirectoryCache::default(),
+            lister: DirectoryLister::default(),
+            token_reads: IsolatedReads::default(),
             warnings: BTreeSet::new(),
             is_first_scan: true,
         };
@@ -81,124 +89,155 @@ impl AppScanner {
         let mut applied_listing = None;
         loop {
             let _ = tokio::time::timeout(SCAN_INTERVAL, scan_requests.notified()).await;
+            self.context.apps.record_scan_start();
             let (listing, listing_error) = self.read_files().await;
             let errors = match applied_listing.as_ref() == Some(&listing) {
                 true => Vec::new(),
                 false => self.apply_listing(&listing).await,
             };
             self.log_warnings(&listing, listing_error, &errors);
+            self.context.apps.record_scan_end();
             applied_listing = errors.is_empty().then_some(listing);
         }
     }
 
-    /// Replaces the gateway's token, and lists the app directories.
+    /// Lists the app directories, and then replaces the gateway's token. So a token that was replaced
+    /// before a key never authorizes that key.
     async fn read_files(&mut self) -> (Listing, Option<StartError>) {
-        let (context, token_file) = (self.context.clone(), self.token_file.clone());
-        let (sources, mut cache) = (self.sources.clone(), std::mem::take(&mut self.cache));
-        let held_paths = self.held_directories.keys().cloned().collect();
-        let job = get_system_environment().run_job(JobClass::Commit, move || {
-            if let Some(token) = token_file.as_deref().map(read_gateway_token) {
-                *context.access.gateway_token.write() = token;
-            }
-            (sources.list_directories(held_paths, &mut cache), cache)
-        });
-        let result;
-        (result, self.cache) = job.await;
+        let list_held_paths = || self.held_directories.keys().cloned().collect();
+        let result = (self.lister.list_directories(&self.sources, list_held_paths)).await;
+        let paths = Vec::from_iter(self.token_file.clone());
+        for (path, token) in self.token_reads.read_paths(paths, read_gateway_token).await {
+            *self.context.access.gateway_token.write() = match token {
+                PathResult::Current(token) => token,
+                PathResult::Stalled(_) => Token::Unreadable(create_stall_error(&path)),
+            };
+        }
         result
     }
 
-    /// Returns an error for each directory that is not held.
+    /// Returns an error for each directory that is not held as it is listed.
     async fn apply_listing(&mut self, listing: &Listing) -> Vec<StartError> {
         self.update_held_apps(listing);
-        let mut errors = Vec::new();
-        let copied_ids = find_copied_app_ids(listing);
-        for (path, directory) in listing {
-            match (self.held_directories.get(path), &directory.identity) {
-                (None, _) => errors.extend(self.add_app(&copied_ids, path, directory).await.err()),
-                (Some(held), Ok(identity)) if held != identity => {
-                    errors.extend(self.replace_key(path, directory).await.err());
-                }
-                _ => {}
-            }
+        let mut errors = self.open_directories(listing);
+        // A later epoch may have another admin key. Without a quorum, the grant's error stands.
+        if errors.iter().any(is_grant_error) {
+            let client = self.context.client.clone();
+            let timeout = client.timeout.min(EPOCH_UPDATE_TIMEOUT);
+            let _ = client.with_timeout(timeout).update_network().await;
+            errors = self.open_directories(listing);
         }
         // The default is chosen once, so a batcher never posts with another app's key and quota.
         if listing.len() == 1
-            && let Some(identity) = self.held_directories.values().next()
+            && let Some(held) = self.held_directories.values().next()
         {
-            (self.context.alt_da_app.lock()).get_or_insert(identity.app_id);
+            (self.context.alt_da_app.lock()).get_or_insert(held.identity.app_id);
         }
         errors
+    }
+
+    fn open_directories(&mut self, listing: &Listing) -> Vec<StartError> {
+        let copied_ids = find_copied_app_ids(listing);
+        let open_directory = |(path, directory): (&PathBuf, &AppDirectory)| match (
+            self.held_directories.get(path),
+            &directory.key,
+        ) {
+            (None, _) => self.add_app(&copied_ids, path, directory).err(),
+            (Some(held), Ok(listed)) if held.identity != listed.identity => {
+                self.replace_key(path, directory).err()
+            }
+            (Some(held), Ok(_)) if directory.grant.as_ref() != Ok(&held.grant) => {
+                let result = self.replace_grant(path, directory);
+                result.err().map(|cause| StartError::ReplaceGrant {
+                    directory: path.clone(),
+                    cause: Box::new(cause),
+                })
+            }
+            _ => None,
+        };
+        listing.iter().filter_map(open_directory).collect()
+    }
+
+    fn replace_grant(&mut self, path: &Path, directory: &AppDirectory) -> Result<(), WriteError> {
+        let grant = directory.grant.clone()?;
+        if let Some(held) = self.held_directories.get_mut(path)
+            && let Some(app) = self.context.apps.get_app(held.identity.app_id)
+        {
+            app.writer.replace_grant(AppGrant::clone(&grant))?;
+            let (app_id, serial_number) = (grant.app_id, grant.serial_number);
+            tracing::info!(%app_id, serial_number, "replaced the app's grant");
+            held.grant = grant;
+        }
+        Ok(())
     }
 
     /// Replaces the tokens of the held apps, and removes those whose directory or key is gone.
     fn update_held_apps(&mut self, listing: &Listing) {
         let context = &self.context;
-        self.held_directories.retain(|path, held| {
-            let directory = listing
-                .get(path)
-                .filter(|directory| match &directory.identity {
-                    Ok(identity) => identity == held || identity.is_key_change_of(held),
+        self.held_directories
+            .retain(|path, HeldDirectory { identity: held, .. }| {
+                let directory = listing.get(path).filter(|directory| match &directory.key {
+                    Ok(own) => own.identity == *held || own.identity.is_key_change_of(held),
                     Err(_) => directory.has_key_file,
                 });
-            let app_id = held.app_id;
-            if let (Some(directory), Some(app)) = (directory, context.apps.get_app(app_id)) {
-                *app.token.lock() = match &directory.identity {
-                    Ok(_) => directory.token.clone(),
-                    // The directory may be another app's by now, and its token too.
-                    Err(error) => Token::Unreadable(error.clone()),
-                };
-                return true;
-            }
-            tracing::info!(%app_id, directory = %path.display(), "removed the app");
-            if let Some(app) = context.apps.remove_app(app_id) {
-                (context.write_tasks).spawn(async move { app.writer.flush().await });
-            }
-            false
-        });
+                let app_id = held.app_id;
+                if let (Some(directory), Some(app)) = (directory, context.apps.get_app(app_id)) {
+                    *app.token.lock() = match &directory.key {
+                        Ok(_) => directory.token.clone(),
+                        // The directory may be another app's by now, and its token too.
+                        Err(error) => Token::Unreadable(error.clone()),
+                    };
+                    return true;
+                }
+                tracing::info!(%app_id, directory = %path.display(), "removed the app");
+                if let Some(app) = context.apps.remove_app(app_id) {
+                    (context.write_tasks).spawn(async move { app.writer.flush().await });
+                }
+                false
+            });
     }
 
-    async fn add_app(
+    fn add_app(
         &mut self,
         copied_ids: &BTreeSet<AppId>,
         path: &Path,
         directory: &AppDirectory,
     ) -> Result<(), StartError> {
         // Only the operator knows which of two copies has the current token and grant.
-        if let Ok(DirectoryIdentity { app_id, .. }) = directory.identity
+        if let Ok(app_id) = directory.key.as_ref().map(|key| key.identity.app_id)
             && (copied_ids.contains(&app_id) || self.context.apps.get_app(app_id).is_some())
         {
             let directory = path.to_owned();
             return Err(StartError::DuplicateApp { directory, app_id });
         }
-        let result = open_app(&self.context, path, directory).await;
-        let (identity, app) = result.map_err(|cause| StartError::OpenApp {
+        let result = open_app(&self.context, path, directory);
+        let (held, app) = result.map_err(|cause| StartError::OpenApp {
             directory: path.to_owned(),
             cause: Box::new(cause),
         })?;
         if !self.is_first_scan {
-            tracing::info!(app_id = %identity.app_id, directory = %path.display(), "added the app");
+            tracing::info!(app_id = %held.identity.app_id, directory = %path.display(), "added the app");
         }
         self.context.apps.insert_app(Arc::new(app));
-        self.held_directories.insert(path.to_owned(), identity);
+        self.held_directories.insert(path.to_owned(), held);
         Ok(())
     }
 
     /// The app is served throughout, with its earlier key until the new one has opened.
-    async fn replace_key(
-        &mut self,
-        path: &Path,
-        directory: &AppDirectory,
-    ) -> Result<(), StartError> {
-        let result = open_app(&self.context, path, directory).await;
-        let (identity, app) = result.map_err(|cause| StartError::ReplaceKey {
+    fn replace_key(&mut self, path: &Path, directory: &AppDirectory) -> Result<(), StartError> {
+        let result = open_app(&self.context, path, directory);
+        let (held, app) = result.map_err(|cause| StartError::ReplaceKey {
             directory: path.to_owned(),
             cause: Box::new(cause),
         })?;
-        let (app_id, serial_number) = (identity.app_id, identity.key_rank.get_serial_number());
+        let (app_id, serial_number) = (
+            held.identity.app_id,
+            held.identity.key_rank.get_serial_number(),
+        );
         tracing::info!(%app_id, serial_number, "replaced the app's key");
         let previous = self.context.apps.get_app(app_id);
         self.context.apps.insert_app(Arc::new(app));
-        self.held_directories.insert(path.to_owned(), identity);
+        self.held_directories.insert(path.to_owned(), held);
         if let Some(previous) = previous {
             self.context.write_tasks.spawn(async move {
                 // Their callers retry, whereas `key_replaced` is final.
@@ -217,6 +256,7 @@ impl AppScanner {
     ) {
         let describe_error = |error: &StartError| match error {
             StartError::ReplaceKey { .. } => format!("{error}; the app keeps its earlier key"),
+            StartError::ReplaceGrant { .. } => format!("{error}; the app keeps its earlier grant"),
             _ => format!("{error}; that app is not served"),
         };
         let mut warnings: BTreeSet<_> = errors.iter().map(describe_error).collect();
@@ -225,7 +265,7 @@ impl AppScanner {
             warnings.insert(format!("{error}; the gateway's token is not accepted"));
         }
         for (path, directory) in listing {
-            if let Err(error) = &directory.identity
+            if let Err(error) = &directory.key
                 && self.held_directories.contains_key(path)
             {
                 warnings.insert(format!("{error}; the app's token is not accepted"));
@@ -273,29 +313,32 @@ impl AppScanner {
 fn find_copied_app_ids(listing: &Listing) -> BTreeSet<AppId> {
     let mut seen_ids = BTreeSet::new();
     (listing.values())
-        .filter_map(|directory| Some(directory.identity.as_ref().ok()?.app_id))
+        .filter_map(|directory| Some(directory.key.as_ref().ok()?.identity.app_id))
         .filter(|app_id| !seen_ids.insert(*app_id))
         .collect()
 }
 
-async fn open_app(
+fn is_grant_error(error: &StartError) -> bool {
+    use StartError::{OpenApp, ReplaceGrant, ReplaceKey};
+    matches!(
+        error,
+        OpenApp { cause, .. } | ReplaceKey { cause, .. } | ReplaceGrant { cause, .. }
+            if matches!(**cause, WriteError::InvalidGrant { .. })
+    )
+}
+
+fn open_app(
     context: &GatewayContext,
     path: &Path,
     directory: &AppDirectory,
-) -> Result<(DirectoryIdentity, HeldApp), WriteError> {
-    let identity = directory.identity.clone()?;
-    let grant_path = path.join(APP_GRANT_FILE);
-    let check_grant = move || refuse_special_file(&grant_path);
-    (context
-        .client
-        .environment
-        .run_job(JobClass::Commit, check_grant))
-    .await?;
-    let mut writer = Writer::open(context.client.clone(), path).await?;
-    // The listed token is that of the listed key.
-    if (writer.app_id(), writer.get_key_rank()) != (identity.app_id, identity.key_rank) {
-        return Err(FileError::new(path, "the key was replaced during the scan").into());
-    }
+) -> Result<(HeldDirectory, HeldApp), WriteError> {
+    let (ListedKey { identity, key }, grant) = (directory.key.clone()?, directory.grant.clone()?);
+    let writer = Writer::new(
+        context.client.clone(),
+        WriterKey::clone(&key),
+        AppGrant::clone(&grant),
+    );
+    let mut writer = writer?.with_app_directory(path);
     if let Some(fast_quorum) = context.fast_quorum {
         writer = writer.with_fast_quorum(fast_quorum)?;
     }
@@ -308,5 +351,5 @@ async fn open_app(
         share,
         preemption: Preemption::default(),
     };
-    Ok((identity, app))
+    Ok((HeldDirectory { identity, grant }, app))
 }

@@ -126,6 +126,11 @@ pub enum StartError {
         directory: PathBuf,
         cause: Box<WriteError>,
     },
+    #[error("cannot use the new grant in {}: {cause}", directory.display())]
+    ReplaceGrant {
+        directory: PathBuf,
+        cause: Box<WriteError>,
+    },
     #[error("{} holds app {app_id}, which another app directory holds too", directory.display())]
     DuplicateApp { directory: PathBuf, app_id: AppId },
     #[error("the Alt-DA app {app_id} is not in any of the app directories")]

@@ -3,8 +3,9 @@
 use crate::APP_TOKEN_FILE;
 use crate::app_directories::AppDirectory;
 use crate::token_file::Token;
-use certda_client::{APP_KEY_FILE, DELEGATION_FILE, WRITER_KEY_FILE};
-use std::collections::HashMap;
+use certda_client::{APP_GRANT_FILE, APP_KEY_FILE, DELEGATION_FILE, WRITER_KEY_FILE};
+use parking_lot::Mutex;
+use std::collections::{HashMap, HashSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -35,83 +36,113 @@ struct Entry {
     /// `None` until two scans have seen `versions`, since a second write within the resolution of the
     /// change time would not show.
     listed: Option<ListedDirectory>,
+    /// Selects the scans that read the directory although it is unchanged.
+    turn: usize,
 }
 
 #[derive(Default)]
-pub struct DirectoryCache {
+pub struct DirectoryCache(Mutex<CacheState>);
+
+#[derive(Default)]
+struct CacheState {
     entries: HashMap<PathBuf, Entry>,
+    created_count: usize,
     scan_count: usize,
+    /// The number of scans in which every directory is read once.
+    period: usize,
 }
 
 impl DirectoryCache {
-    /// The results of `read_path` for `paths`. Blocks on the file system.
-    pub fn read_directories(
-        &mut self,
-        paths: Vec<PathBuf>,
+    pub fn begin_scan(&self, paths: &[PathBuf]) {
+        let (mut state, paths) = (self.0.lock(), HashSet::<_>::from_iter(paths));
+        (state.scan_count, state.period) =
+            (state.scan_count + 1, paths.len().div_ceil(REREAD_COUNT));
+        let is_enabled = state.period > 1;
+        (state.entries).retain(|path, _| is_enabled && paths.contains(path));
+    }
+
+    /// The result of `read_path` for `path`. Blocks on the file system.
+    pub fn read_directory(
+        &self,
+        path: &Path,
         read_path: impl Fn(&Path) -> Option<ListedDirectory>,
-    ) -> Vec<ListedDirectory> {
-        let mut earlier_entries = std::mem::take(&mut self.entries);
-        let period = paths.len().div_ceil(REREAD_COUNT);
-        if period <= 1 {
-            return paths.iter().filter_map(|path| read_path(path)).collect();
-        }
-        self.scan_count += 1;
-        self.entries.reserve(paths.len());
-        let read_entry = |(index, path): (usize, PathBuf)| {
-            let is_unchanged = |entry: &Entry| {
-                (entry.versions.iter()).all(|(path, version)| read_version(path) == Some(*version))
-            };
-            let (entry, listed) = match earlier_entries.remove(&path).filter(is_unchanged) {
-                Some(mut entry) => {
-                    let is_due = index % period == self.scan_count % period;
-                    let cached = entry.listed.take().filter(|_| !is_due);
-                    let listed = cached.or_else(|| read_path(&path));
-                    entry.listed = listed.clone().filter(|(_, found)| is_cacheable(found));
-                    (entry, listed)
-                }
-                None => (create_entry(&path), read_path(&path)),
-            };
-            self.entries.insert(path, entry);
-            listed
+    ) -> Option<ListedDirectory> {
+        let (earlier_entry, scan_count, period) = {
+            let mut state = self.0.lock();
+            (state.entries.remove(path), state.scan_count, state.period)
         };
-        paths
-            .into_iter()
-            .enumerate()
-            .filter_map(read_entry)
-            .collect()
+        if period <= 1 {
+            return read_path(path);
+        }
+        let is_unchanged = |entry: &Entry| {
+            (entry.versions.iter()).all(|(path, version)| read_version(path) == Some(*version))
+        };
+        let (entry, listed) = match earlier_entry.filter(is_unchanged) {
+            Some(mut entry) => {
+                let is_due = entry.turn % period == scan_count % period;
+                let cached = entry.listed.take().filter(|_| !is_due);
+                let listed = cached.or_else(|| read_path(path));
+                entry.listed = listed.clone().filter(|(_, found)| is_cacheable(found));
+                (entry, listed)
+            }
+            None => (create_entry(path, self.assign_turn()), read_path(path)),
+        };
+        self.0.lock().entries.insert(path.to_owned(), entry);
+        listed
+    }
+
+    fn assign_turn(&self) -> usize {
+        let mut state = self.0.lock();
+        state.created_count += 1;
+        state.created_count
     }
 }
 
-fn create_entry(directory: &Path) -> Entry {
+fn create_entry(directory: &Path, turn: usize) -> Entry {
     let files = [
         APP_KEY_FILE,
         WRITER_KEY_FILE,
         DELEGATION_FILE,
         APP_TOKEN_FILE,
+        APP_GRANT_FILE,
     ];
     let paths = std::iter::once(directory.to_owned()).chain(files.map(|name| directory.join(name)));
     let versions = paths.filter_map(|path| read_version(&path).map(|version| (path, version)));
     Entry {
         versions: versions.collect(),
         listed: None,
+        turn,
     }
 }
 
 /// An I/O error may end without a change of the file.
 fn is_cacheable(directory: &AppDirectory) -> bool {
-    directory.identity.is_ok() && !matches!(directory.token, Token::Unreadable(_))
+    directory.key.is_ok()
+        && directory.grant.is_ok()
+        && !matches!(directory.token, Token::Unreadable(_))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::app_directories::read_listed_path;
-    use certda_client::{KeyRole, NO_TOKEN, create_key_file};
+    use certda_client::{KeyRole, NO_TOKEN, create_key_file, format_grant_file};
+    use certda_core::{AppGrant, Ed25519SecretKey, NetworkId, Quota};
     use std::{cell::Cell, fs};
 
     #[test]
     fn a_scan_reads_the_changed_directories_and_a_bounded_number_of_others() {
         let parent = tempfile::tempdir().unwrap();
+        let key = Ed25519SecretKey::from_seed([1; 32]);
+        let grant = AppGrant::sign(
+            &key,
+            NetworkId::ZERO,
+            key.app_id(),
+            String::new(),
+            0,
+            Quota::default(),
+        );
+        let grant_text = format_grant_file(parent.path(), &grant).unwrap();
         let paths = Vec::from_iter((0..3 * REREAD_COUNT).map(|index| {
             let path = parent.path().join(index.to_string());
             fs::create_dir(&path).unwrap();
@@ -122,15 +153,22 @@ mod tests {
                 fs::hard_link(key_path, path.join(APP_KEY_FILE)).unwrap();
             }
             fs::write(path.join(APP_TOKEN_FILE), NO_TOKEN).unwrap();
+            fs::write(path.join(APP_GRANT_FILE), &grant_text).unwrap();
             path
         }));
-        let mut cache = DirectoryCache::default();
-        let mut scan = || {
+        let cache = DirectoryCache::default();
+        let scan = || {
             let read_count = Cell::new(0);
-            let listing = cache.read_directories(paths.clone(), |path| {
+            let read_path = |path: &Path| {
                 read_count.set(read_count.get() + 1);
                 read_listed_path(path, true)
-            });
+            };
+            cache.begin_scan(&paths);
+            let listing = Vec::from_iter(
+                paths
+                    .iter()
+                    .filter_map(|path| cache.read_directory(path, read_path)),
+            );
             let is_open = |(_, found): &&ListedDirectory| found.token == Token::Disabled;
             (
                 read_count.get(),

@@ -24,6 +24,7 @@ mod error;
 mod half_close;
 mod held_apps;
 mod idle_connections;
+mod isolated_reads;
 mod lookup_shares;
 mod memory;
 mod metrics;

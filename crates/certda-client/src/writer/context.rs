@@ -12,7 +12,7 @@ use crate::{Client, Reader};
 use bytes::Bytes;
 use certda_core::{
     AppGrant, AppId, AppSigner, EncodedBlob, Epoch, KeyRank, NetworkId, Quota, StateHeader,
-    Thresholds, Timestamp, WriterKey, WriterRound,
+    Thresholds, Timestamp, WriterKey, WriterRound, compare_grants,
 };
 use certda_net::JobClass;
 use parking_lot::Mutex;
@@ -35,8 +35,8 @@ pub(super) struct Context {
     pub key: WriterKey,
     pub app_id: AppId,
     pub fast_quorum: AtomicUsize,
-    /// The serial number of the grant that `admission` follows, and when that was last read.
-    applied_grant: Mutex<(u64, Instant)>,
+    /// The grant that `admission` follows, and when that was last read.
+    applied_grant: Mutex<(AppGrant, Instant)>,
     /// A blob post has failed with [`WriteError::Revoked`] or [`WriteError::KeyReplaced`], and none has succeeded since.
     pub was_revoked: AtomicBool,
     /// By sequence, the last headers of earlier keys that a takeover has finished.
@@ -68,7 +68,7 @@ impl Context {
         Self {
             app_id: key.get_app_id(),
             fast_quorum: client.network.thresholds().validator_count().into(),
-            applied_grant: Mutex::new((grant.serial_number, Instant::now())),
+            applied_grant: Mutex::new((grant.clone(), Instant::now())),
             was_revoked: AtomicBool::new(grant.is_revocation()),
             admission: Admission::new(key.get_app_id(), quota, client.congestion_window.clone()),
             inherited_headers: Mutex::default(),
@@ -209,15 +209,20 @@ impl Context {
         }
     }
 
-    /// Follows `grant`, if it is a later one of this app, valid, and no revocation.
+    /// Follows `grant`, if it is a higher one of this app, valid, and no revocation. An amendment may
+    /// have discarded the applied grant, so both are ranked in the latest epoch.
     pub fn apply_grant(&self, grant: &AppGrant) {
-        let mut applied_grant = self.applied_grant.lock();
-        if grant.serial_number > applied_grant.0
-            && !grant.is_revocation()
-            && grant.app_id == self.app_id
-            && grant.verify(&self.client.network.get_latest()).is_ok()
+        let (applied, refreshed_at) = &mut *self.applied_grant.lock();
+        if grant == applied || grant.is_revocation() || grant.app_id != self.app_id {
+            return;
+        }
+        let network = self.client.network.get_latest();
+        if let Ok(standing) = grant.find_standing(&network)
+            && let Ok(applied_standing) = applied.find_standing(&network)
+            && !standing.is_discarded()
+            && compare_grants((standing, grant), (applied_standing, applied)).is_gt()
         {
-            *applied_grant = (grant.serial_number, Instant::now());
+            (*applied, *refreshed_at) = (grant.clone(), Instant::now());
             self.admission.set_quota(grant.quota);
         }
     }

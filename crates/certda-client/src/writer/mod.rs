@@ -86,13 +86,17 @@ impl Writer {
         };
         let (key, grant) = (client.environment.run_job(JobClass::Commit, read_files)).await?;
         // A later epoch may have another admin key. Without a quorum, the grant's error stands.
-        if grant.verify(&client.network).is_err() {
+        if grant.find_standing(&client.network.get_latest()).is_err() {
             let timeout = client.timeout.min(GRANT_UPDATE_TIMEOUT);
             let _ = client.clone().with_timeout(timeout).update_network().await;
         }
-        let writer = Self::new(client, key, grant)?;
-        let _ = writer.context.app_directory.set(app_directory.to_owned());
-        Ok(writer)
+        Ok(Self::new(client, key, grant)?.with_app_directory(app_directory))
+    }
+
+    /// Names the directory of the key, in which an earlier release may have left unfinished blocks.
+    pub fn with_app_directory(self, app_directory: &Path) -> Self {
+        let _ = self.context.app_directory.set(app_directory.to_owned());
+        self
     }
 
     /// Checks `grant`, and starts to connect. `key` is the app's own or a [`WriterKey`], and other
@@ -108,19 +112,20 @@ impl Writer {
             (delegation.verify(app_id, client.network.id()))
                 .map_err(|_| WriteError::InvalidDelegation { app_id })?;
         }
-        if grant.app_id != app_id {
-            let cause = format!("it is for app {}", grant.app_id);
-            return Err(WriteError::InvalidGrant { app_id, cause });
-        }
-        // A discarded grant still names the app, and a later one may have been published.
-        if grant.find_standing(&client.network.get_latest()).is_err() {
-            let cause = "it is not signed by this network's admin key".to_owned();
-            return Err(WriteError::InvalidGrant { app_id, cause });
-        }
+        check_grant(&client, app_id, &grant)?;
         let context = Arc::new(Context::new(client, key.clone(), &grant));
         (context.client.transport).add_credential(Credential::from_writer_key(&key, grant));
         let queue = CallQueue::new(context.clone());
         Ok(Self { context, queue })
+    }
+
+    /// Checks `grant`, and presents it to the validators in place of the earlier one.
+    pub fn replace_grant(&self, grant: AppGrant) -> Result<(), WriteError> {
+        let context = &self.context;
+        check_grant(&context.client, context.app_id, &grant)?;
+        context.apply_grant(&grant);
+        (context.client.transport).add_credential(Credential::from_writer_key(&context.key, grant));
+        Ok(())
     }
 
     /// Signs a header once `fast_quorum` validators, from `q` to `n`, have stored their fragments.
@@ -280,4 +285,16 @@ impl Writer {
     pub async fn flush(&self) {
         flush::flush_submissions(&self.context, self.context.compute_deadline()).await;
     }
+}
+
+/// A discarded grant passes: it still names the app, and a later one may have been published.
+fn check_grant(client: &Client, app_id: AppId, grant: &AppGrant) -> Result<(), WriteError> {
+    let cause = if grant.app_id != app_id {
+        format!("it is for app {}", grant.app_id)
+    } else if grant.find_standing(&client.network.get_latest()).is_err() {
+        "it is not signed by this network's admin key".to_owned()
+    } else {
+        return Ok(());
+    };
+    Err(WriteError::InvalidGrant { app_id, cause })
 }

@@ -291,3 +291,48 @@ async fn leaked_keys_do_not_change_the_timestamp_that_a_repeated_post_returns() 
     let result = writer.post_block(create_block(0), ROOT, Some(0)).await;
     assert_eq!(result.unwrap().timestamp, timestamp);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_drops_the_quota_of_a_grant_that_an_admin_change_has_discarded() {
+    let epochs = Epochs::new();
+    let (network, kept) = (&epochs.cluster.network, &epochs.cluster.grant);
+    let store_grant = |grant: &AppGrant| {
+        (epochs.cluster).map_validators(ALL, |validator| {
+            validator.app_state.grant = Some(grant.clone())
+        });
+    };
+    let quota = Quota {
+        requests_per_second: 1,
+        ..Quota::default()
+    };
+    let admin_key = testing::create_admin_key();
+    store_grant(&AppGrant::sign(
+        &admin_key,
+        network.id(),
+        kept.app_id,
+        String::new(),
+        u64::MAX,
+        quota,
+    ));
+    let (writer, _) = epochs.start_writer_with_one_state().await;
+    let count_failures = async || {
+        let results = offer_blocks(&writer, false, 300, 100 * MILLISECOND).await;
+        results.iter().filter(|(result, _)| result.is_err()).count()
+    };
+    assert!(count_failures().await > 0);
+
+    let mut amendment = network.create_amendment().unwrap();
+    amendment.admin_change = Some(AdminChange {
+        kept_grant_hashes: vec![kept.compute_hash()],
+        ..AdminChange::sign(&Ed25519SecretKey::from_seed([200; 32]), network.id())
+    });
+    let certified = testing::certify_amendment(network, amendment);
+    epochs.enter_epoch(
+        ALL,
+        &Arc::new(network.apply_amendments([certified]).unwrap()),
+    );
+    store_grant(kept);
+    // The writer reads its grant again during these.
+    count_failures().await;
+    assert_eq!(count_failures().await, 0);
+}

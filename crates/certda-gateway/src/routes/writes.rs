@@ -66,8 +66,10 @@ pub async fn post_blob(
     let body = RequestBody::from_request(request, context.get_max_blob_bytes())?;
     let bytes = context.receive_body(&app, body, WriteKind::Blob).await?;
     let size = bytes.len() as u64;
-    let write = async move { Ok(app.writer.post_blob(bytes).await?) };
-    context.spawn_write(size, write).await
+    let writer = app.writer.clone();
+    let write = async move { Ok(writer.post_blob(bytes).await?) };
+    let result = context.spawn_write(size, write).await;
+    context.apps.check_key_change(&app, result).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -117,7 +119,8 @@ pub async fn put_block(
     let app = context.authorize_write(app_id, request.headers())?;
     let post = precondition.begin_post(&app, sequence);
     let write = |signal| write_block(&context, &app, sequence, post, state_root, request, signal);
-    let certificate = run_announced_write(&app, sequence, write).await?;
+    let result = run_announced_write(&app, sequence, write).await;
+    let certificate = context.apps.check_key_change(&app, result).await?;
     describe_state_certificate(&context, &certificate)
 }
 
@@ -172,7 +175,8 @@ pub async fn put_state(
     let app = context.authorize_write(app_id, request.headers())?;
     let post = precondition.begin_post(&app, sequence);
     let write = |signal| write_state(&context, &app, sequence, post, request, signal);
-    let certificate = run_announced_write(&app, sequence, write).await?;
+    let result = run_announced_write(&app, sequence, write).await;
+    let certificate = context.apps.check_key_change(&app, result).await?;
     describe_state_certificate(&context, &certificate)
 }
 
@@ -258,7 +262,8 @@ pub async fn synchronize_app(
 ) -> Result<Json<Synchronization>, ApiError> {
     let app = context.authorize_write(app_id, &headers)?;
     app.preemption.preempt_writes().await;
-    let head = app.writer.synchronize_requests().await?;
+    let result = app.writer.synchronize_requests().await.map_err(Into::into);
+    let head = context.apps.check_key_change(&app, result).await?;
     let header = head.as_ref().and_then(|head| head.subject.state_header());
     let inherited = app.writer.list_inherited_headers();
     Ok(Json(Synchronization {

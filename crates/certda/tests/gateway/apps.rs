@@ -334,7 +334,6 @@ async fn named_pipes_in_other_app_directories_delay_no_token_change() {
     let [first, _] = read_app_ids(&network);
     let token_path = network.get_path("apps/app-0/gateway.token");
     write(&token_path, TOKENS[0]).unwrap();
-    // The grant is read only when an app is added.
     let added_directory = network.get_path("added");
     rename(network.get_path("apps/app-3"), &added_directory).unwrap();
     let log_path = network.get_path("gateway.log");

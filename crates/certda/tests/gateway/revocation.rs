@@ -134,3 +134,21 @@ async fn a_revoked_writer_sends_no_further_fragment_until_a_later_grant() {
     network.0.run_json("app publish later.toml");
     writer.post_blob("blob".into()).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_running_gateway_presents_a_grant_that_is_only_saved_in_its_directory() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    expect_json(gateway.put_block(0, "first")).await;
+    let options = format!("--admin-key net/admin.key --app-id {}", gateway.app_ids[0]);
+    network.0.run_json(&format!(
+        "app revoke {options} --serial-number {}",
+        1_u64 << 60
+    ));
+    expect_error(gateway.put_block(1, "second"), 403, "revoked").await;
+    network.0.run_json(&format!(
+        "app grant {options} --serial-number {} --label a --output net/apps/app-0/grant.toml",
+        1_u64 << 61
+    ));
+    wait_for_status(|| gateway.put_block(1, "second"), 200).await;
+}

@@ -4,6 +4,7 @@ use crate::support::*;
 use certda_client::{DELEGATION_FILE, KeyRole, WRITER_KEY_FILE, read_key_file};
 use certda_core::Ed25519SecretKey;
 use std::fs::{copy, read, remove_file, rename, write};
+use tokio::io::AsyncWriteExt;
 
 /// Creates an app directory with a writer key and the first app's grant, and returns the public key.
 fn create_writer_directory(network: &TestNetwork, name: &str) -> String {
@@ -69,6 +70,39 @@ async fn a_running_gateway_continues_the_chain_with_each_new_key_and_earlier_key
     let block_path = format!("/v1/apps/{app_id}/blocks/0");
     assert_eq!(expect_bytes(gateway.get(&block_path)).await, b"first");
     workspace.run_json("audit replay --all");
+}
+
+#[tokio::test]
+async fn a_gateway_whose_directory_has_the_next_key_gives_no_final_refusal() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    expect_json(gateway.put_block(0, "first")).await;
+    let header = "Content-Length: 1\r\nConnection: close";
+    let mut upload = gateway
+        .begin_request("PUT", "/v1/apps/{app}/blobs", header)
+        .await;
+    let writer_key = create_writer_directory(&network, "next");
+    network.0.run_json(&format!(
+        "app delegate --app-key net/apps/app-0/app.key --writer-key {writer_key} --output net/next/delegation.toml"
+    ));
+    install_writer_key(&network, "next");
+    wait_until("the next key", async || {
+        let status = gateway
+            .put_block(1, "second")
+            .send()
+            .await
+            .unwrap()
+            .status();
+        assert!(status == 200 || status == 503, "{status}");
+        status == 200
+    })
+    .await;
+    upload.write_all(b"0").await.unwrap();
+    let response = read_until_closed(upload).await;
+    assert!(
+        response.contains("\"preempted\"") || response.starts_with("HTTP/1.1 200"),
+        "{response}"
+    );
 }
 
 #[test]
