@@ -4,7 +4,7 @@
 
 **Cause.** The writer ordered grants by their serial numbers alone, and validators by their admin keys first. The gateway read a grant only when it added the app.
 
-**Fix.** Both use `compare_grants`, and the writer ranks its applied grant again in the latest epoch. A gateway reads the grants in every scan, and presents a changed one.
+**Fix.** Both use `compare_grants`, and the writer ranks its applied grant again in the latest epoch. If its quota delays it in a new epoch, it reads the grant at once, and not after up to 10 s. A gateway reads the grants in every scan, and presents a changed one.
 It looks for a later epoch at most once in a scan. It used to wait up to 5 s for each directory with a discarded grant.
 
 **Cost.** A scan reads one more file of each directory.

@@ -35,8 +35,10 @@ pub(super) struct Context {
     pub key: WriterKey,
     pub app_id: AppId,
     pub fast_quorum: AtomicUsize,
-    /// The grant that `admission` follows, and when that was last read.
-    applied_grant: Mutex<(AppGrant, Instant)>,
+    /// The grant that `admission` follows.
+    applied_grant: Mutex<AppGrant>,
+    /// When, and in which epoch, the grant was last read. An amendment may have discarded it since.
+    grant_refresh: Mutex<(Instant, Epoch)>,
     /// A blob post has failed with [`WriteError::Revoked`] or [`WriteError::KeyReplaced`], and none has succeeded since.
     pub was_revoked: AtomicBool,
     /// By sequence, the last headers of earlier keys that a takeover has finished.
@@ -68,7 +70,8 @@ impl Context {
         Self {
             app_id: key.get_app_id(),
             fast_quorum: client.network.thresholds().validator_count().into(),
-            applied_grant: Mutex::new((grant.clone(), Instant::now())),
+            applied_grant: Mutex::new(grant.clone()),
+            grant_refresh: Mutex::new((Instant::now(), client.network.epoch())),
             was_revoked: AtomicBool::new(grant.is_revocation()),
             admission: Admission::new(key.get_app_id(), quota, client.congestion_window.clone()),
             inherited_headers: Mutex::default(),
@@ -212,7 +215,7 @@ impl Context {
     /// Follows `grant`, if it is a higher one of this app, valid, and no revocation. An amendment may
     /// have discarded the applied grant, so both are ranked in the latest epoch.
     pub fn apply_grant(&self, grant: &AppGrant) {
-        let (applied, refreshed_at) = &mut *self.applied_grant.lock();
+        let applied = &mut *self.applied_grant.lock();
         if grant == applied || grant.is_revocation() || grant.app_id != self.app_id {
             return;
         }
@@ -222,7 +225,7 @@ impl Context {
             && !standing.is_discarded()
             && compare_grants((standing, grant), (applied_standing, applied)).is_gt()
         {
-            (*applied, *refreshed_at) = (grant.clone(), Instant::now());
+            *applied = grant.clone();
             self.admission.set_quota(grant.quota);
         }
     }
@@ -230,13 +233,13 @@ impl Context {
     /// A busy writer takes no new round, so it reads the grant again while its quota delays it.
     pub fn start_grant_refresh(self: &Arc<Self>) {
         {
-            let refreshed_at = &mut self.applied_grant.lock().1;
-            if refreshed_at.elapsed() < GRANT_REFRESH_INTERVAL
+            let (mut last, epoch) = (self.grant_refresh.lock(), self.client.network.epoch());
+            if (last.0.elapsed() < GRANT_REFRESH_INTERVAL && last.1 == epoch)
                 || !self.admission.is_quota_exhausted()
             {
                 return;
             }
-            *refreshed_at = Instant::now();
+            *last = (Instant::now(), epoch);
         }
         let context = self.clone();
         self.client.environment.spawn(async move {
