@@ -74,3 +74,8 @@ A driver ran each patch's tests and stopped at the first failure. `scripts/mutat
 |---|---|---|
 | `prepared-intents-not-recovered` | Not examined. Another test catches it | It names `a_full_pass_after_a_loss_restores_*` |
 | `expiry-by-stale-schedule` | A later change also stops deletion after a loss of locks, which hides the store's own guard from the simulation | A new test of the store, `nothing_expires_until_the_network_has_reached_the_marked_epoch` |
+
+## The pinned seed of long outages and retention changes
+
+`known_issue_long_outages_beside_changes_of_the_retention_do_not_delay_ready` expected one seed to fail. Every new message or sync shifts the one random sequence, and so gives that seed other faults.
+After the validators began to compare their grants, none of the seeds 1380000 to 1380239 failed, so the test was removed. That is no evidence of a fix: a few commits earlier, 1380056 still failed.

@@ -195,10 +195,3 @@ fn a_seed_gives_the_same_trace_twice() {
 fn known_issue_an_old_head_of_an_ended_key_is_confirmed() {
     assert_seeds_pass([464_393].into_iter());
 }
-
-/// A change of timing gives this seed other faults. `journal/simulation-release-0.3.md` has the scenario.
-#[test]
-#[should_panic(expected = "seed 1380022 failed healing_not_ready")]
-fn known_issue_long_outages_beside_changes_of_the_retention_do_not_delay_ready() {
-    assert_seeds_pass([1_380_022].into_iter());
-}
