@@ -21,8 +21,6 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const UNREACHABLE_PERIOD: Duration = Duration::from_secs(20);
 /// A slow disk delays the writes that wait for the new epoch by at most this.
 const STORE_TIMEOUT: Duration = Duration::from_millis(250);
-/// How long [`Client::call_in_latest_epoch`] repeats a call. A liar can name another epoch for ever.
-const EPOCH_CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 const EPOCH_CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// How long a finished operation waits for the fetches that its errors have started.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -145,7 +143,7 @@ impl Client {
         }
     }
 
-    /// [`Self::call`], repeated for up to a second while `validator` and this client are in different
+    /// [`Self::call`], repeated for up to 2 s while `validator` and this client are in different
     /// epochs. Each refusal makes the one that lags receive the amendment.
     pub async fn call_in_latest_epoch(
         &self,
@@ -162,7 +160,7 @@ impl Client {
                 Err(_) => self.network.epoch() != epoch,
             };
             let now = Instant::now();
-            if !is_epoch_change || now >= *deadline.get_or_insert(now + EPOCH_CHANGE_TIMEOUT) {
+            if !is_epoch_change || now >= *deadline.get_or_insert(now + SETTLE_TIMEOUT) {
                 return result;
             }
             sleep(EPOCH_CHANGE_POLL_INTERVAL).await;

@@ -13,12 +13,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// What a seat has just answered. The deciding validator adds its own, without a clock difference.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SeatReport {
     /// Whether it is `ready` and healthy, which it may be with suspended apps (H6).
     pub is_ready: bool,
     /// The difference between its clock and the deciding validator's.
     pub clock_difference: Duration,
+    /// The draft that its operator has approved last.
+    pub approval: Option<DraftId>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -121,7 +123,11 @@ impl AgreementState {
             });
         }
         let latest_attempt = now + network.parameters().clock_allowance;
-        if attempt > latest_attempt {
+        // Then a correct validator has approved it, so this approval opens no new attempt.
+        let id = Some(draft.compute_id());
+        let is_opened = reports.count_answers(|report| report.approval == id)
+            > network.thresholds().max_faulty();
+        if attempt > latest_attempt && !is_opened {
             return Err(AgreementError::FutureAttempt {
                 delay: attempt.duration_since(latest_attempt),
             });
@@ -337,7 +343,7 @@ fn check_clock(reports: &EpochAnswers<SeatReport>) -> Result<(), AgreementError>
     }
 }
 
-/// H7. Nobody has reached a moved seat at its new address, so it counts like one with new keys.
+/// H7. Nobody has reached a moved seat at its new address, so it counts like one with a new validator.
 fn check_available_seats(
     amendment: &Amendment,
     reports: &EpochAnswers<SeatReport>,

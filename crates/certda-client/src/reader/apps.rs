@@ -49,7 +49,15 @@ impl Reader {
             Ok(Ok(Response::Status(status))) => Ok(*status),
             Ok(Ok(_)) => Err("the response to GetStatus is not Status".to_owned()),
             Ok(Err(error)) => Err(error.to_string()),
-            Err(_) => Err(format!("no response within {:?}", self.client.timeout)),
+            Err(_) => {
+                // The timeout may be shorter than that of a connection to an outdated address.
+                let cause = format!("no response within {:?}", self.client.timeout);
+                let error = certda_net::CallError::Unreachable {
+                    cause: cause.clone(),
+                };
+                self.client.handle_call_error(validator, &error);
+                Err(cause)
+            }
         }
     }
 

@@ -11,6 +11,7 @@ const MILLISECOND: Duration = Duration::from_millis(1);
 const READY: SeatReport = SeatReport {
     is_ready: true,
     clock_difference: ALLOWANCE,
+    approval: None,
 };
 const NOT_READY: SeatReport = SeatReport {
     is_ready: false,
@@ -209,6 +210,22 @@ fn a_moved_seat_counts_as_unavailable() {
         approve_moves(&[1], &[READY; 6]),
         AgreementError::TooManyUnavailableSeats { .. }
     );
+}
+
+#[test]
+fn a_future_draft_is_approved_only_after_more_than_f_others_have() {
+    let network = create_first_network();
+    let draft = create_draft(&network, &[], NOW + DAY);
+    let approve_after = |count: usize| {
+        let mut reports = [READY; 7];
+        reports[..count].fill(SeatReport {
+            approval: Some(draft.compute_id()),
+            ..READY
+        });
+        approve_with_reports(&AgreementState::default(), &network, &draft, &reports)
+    };
+    assert_refused!(approve_after(2), AgreementError::FutureAttempt { .. });
+    approve_after(3).unwrap();
 }
 
 #[test]

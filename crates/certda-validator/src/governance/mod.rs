@@ -11,7 +11,7 @@ mod requests;
 use crate::validator::Validator;
 use certda_core::{
     AgreementError, AgreementState, AgreementStatus, EpochAnswers, PreparedAmendment, Record,
-    Refusal, Request, Response, SeatReport, Timestamp, ValidatorIndex, Verified,
+    Refusal, Request, Response, SeatReport, Timestamp, ValidatorIndex, ValidatorStatus, Verified,
 };
 use certda_net::JobClass;
 use futures::future::join_all;
@@ -45,16 +45,11 @@ impl Governance {
     }
 }
 
-/// Each of `answers` is a seat, whether it is ready, and the difference of its clock.
 fn insert_reports(
     mut reports: EpochAnswers<SeatReport>,
-    answers: impl Iterator<Item = (ValidatorIndex, bool, Duration)>,
+    answers: impl Iterator<Item = (ValidatorIndex, SeatReport)>,
 ) -> Result<EpochAnswers<SeatReport>, Refusal> {
-    for (seat, is_ready, clock_difference) in answers {
-        let report = SeatReport {
-            is_ready,
-            clock_difference,
-        };
+    for (seat, report) in answers {
         (reports.insert_answer(seat, report)).map_err(|error| Refusal::Agreement {
             cause: error.to_string(),
             is_temporary: true,
@@ -130,25 +125,32 @@ impl Validator {
         })
     }
 
+    /// The status of `seat`, and the difference of its clock.
+    async fn query_seat_status(&self, seat: ValidatorIndex) -> Option<(ValidatorStatus, Duration)> {
+        if seat == self.index {
+            return Some((self.get_status(), Duration::ZERO));
+        }
+        let sent_at = self.environment.now();
+        let call = self.call_peer_within(REPORT_TIMEOUT, seat, &Request::GetStatus);
+        let Ok(Response::Status(status)) = call.await else {
+            return None;
+        };
+        let difference = (status.time.duration_since(sent_at))
+            .max(self.environment.now().duration_since(status.time));
+        Some((*status, difference))
+    }
+
     /// Asks every seat for its readiness and its clock.
     async fn collect_seat_reports(&self) -> Result<EpochAnswers<SeatReport>, Refusal> {
         let reports = EpochAnswers::new(&self.network);
         let query_seat = async |seat| {
-            if seat == self.index {
-                return Some((
-                    seat,
-                    self.get_status().is_ready_and_healthy(),
-                    Duration::ZERO,
-                ));
-            }
-            let sent_at = self.environment.now();
-            let call = self.call_peer_within(REPORT_TIMEOUT, seat, &Request::GetStatus);
-            let Ok(Response::Status(status)) = call.await else {
-                return None;
+            let (status, clock_difference) = self.query_seat_status(seat).await?;
+            let report = SeatReport {
+                is_ready: status.is_ready_and_healthy(),
+                clock_difference,
+                approval: status.agreement.approval,
             };
-            let difference = (status.time.duration_since(sent_at))
-                .max(self.environment.now().duration_since(status.time));
-            Some((seat, status.is_ready_and_healthy(), difference))
+            Some((seat, report))
         };
         let seats = reports.network().thresholds().validator_indexes();
         let answers = join_all(seats.map(query_seat)).await;

@@ -4,7 +4,8 @@ use super::insert_reports;
 use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{
-    AgreementState, BootId, EpochAnswers, Refusal, Request, Response, Timestamp, ValidatorIndex,
+    AgreementState, BootId, EpochAnswers, Refusal, Request, Response, SeatReport, Timestamp,
+    ValidatorIndex,
 };
 use std::time::Duration;
 
@@ -56,7 +57,11 @@ impl Validator {
         // A withdrawal needs only the clocks, which the monitor has compared during the full pass.
         let clocks =
             (self.list_clock_differences().into_iter()).chain([(self.index, Duration::ZERO)]);
-        let answers = clocks.map(|(seat, difference)| (seat, false, difference));
+        let create_report = |clock_difference| SeatReport {
+            clock_difference,
+            ..SeatReport::default()
+        };
+        let answers = clocks.map(|(seat, difference)| (seat, create_report(difference)));
         let reports = insert_reports(EpochAnswers::new(&self.network), answers)?;
         self.update_agreement_with_clock(reports, |state, reports, now| {
             state.finish_recovery([], reports, now)

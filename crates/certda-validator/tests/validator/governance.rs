@@ -181,36 +181,53 @@ async fn a_seat_is_not_changed_beside_a_failed_disk_but_beside_a_suspension() {
     approve_draft(&cluster, &draft, &[0]).await;
 }
 
-/// Approves a draft on `indexes` while all clocks are 5 minutes ahead. Returns whether a later one
-/// takes effect after the correction.
-async fn amend_after_clock_error(indexes: &[u8]) -> bool {
+/// Runs `operate` while all clocks are 5 minutes ahead, and then corrects them.
+async fn run_with_clock_error(operate: impl AsyncFnOnce(&Cluster, &Draft)) -> (Cluster, Draft) {
     const CLOCK_ERROR: Duration = Duration::from_secs(300);
     let mut cluster = Cluster::start().await;
     sleep(CLOCK_ERROR).await;
-    approve_draft(&cluster, &create_draft(&cluster, 1).await, indexes).await;
+    let draft = create_draft(&cluster, 1).await;
+    operate(&cluster, &draft).await;
     cluster.network = cluster.nodes[&0].validator.get_network().get_latest();
     cluster.step_clocks_back(CLOCK_ERROR).await;
     sleep(Duration::from_secs(60)).await;
-    let draft = create_draft(&cluster, 2).await;
-    for index in 0..3 {
-        send_as(&cluster, index, index, create_approval(&draft)).await;
-    }
+    (cluster, draft)
+}
+
+async fn assert_new_draft_passes(cluster: &Cluster) {
+    let draft = create_draft(cluster, 2).await;
+    approve_draft(cluster, &draft, &[0, 1, 2]).await;
     sleep(RETRY_PERIOD).await;
-    cluster.nodes[&0].validator.get_network().epoch() == draft.amendment.epoch
+    let epoch = cluster.nodes[&0].validator.get_network().epoch();
+    assert_eq!(epoch, draft.amendment.epoch);
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_amendment_during_a_clock_error_blocks_no_later_one() {
-    assert!(amend_after_clock_error(&[0, 1, 2]).await);
+    let approve =
+        async |cluster: &Cluster, draft: &Draft| approve_draft(cluster, draft, &[0, 1, 2]).await;
+    assert_new_draft_passes(&run_with_clock_error(approve).await.0).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the attempts are closed")]
-async fn known_issue_unfinished_approvals_during_a_clock_error_block_no_later_amendment() {
-    assert!(
-        amend_after_clock_error(&[0, 1]).await,
-        "known issue: the attempts are closed"
-    );
+async fn a_draft_of_a_clock_error_can_be_finished_after_the_correction() {
+    let approve =
+        async |cluster: &Cluster, draft: &Draft| approve_draft(cluster, draft, &[0, 1]).await;
+    let (cluster, draft) = run_with_clock_error(approve).await;
+    approve_draft(&cluster, &draft, &[2]).await;
+    sleep(RETRY_PERIOD).await;
+    assert_amendment(&cluster, Some(&draft)).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is closed")]
+async fn known_issue_withdrawals_during_a_clock_error_block_no_amendment() {
+    let withdraw = async |cluster: &Cluster, _: &Draft| {
+        for index in [0, 1] {
+            send_as(cluster, index, index, Request::Withdraw).await;
+        }
+    };
+    assert_new_draft_passes(&run_with_clock_error(withdraw).await.0).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,8 +4,8 @@ use crate::input::read_text;
 use anyhow::{Context, Result, anyhow, ensure};
 use certda_core::{
     AdminChange, BlsPublicKey, BlsSignature, Draft, Ed25519PublicKey, Ed25519SecretKey,
-    Ed25519Signature, NetworkId, SeatChange, ValidatorIndex, ValidatorKeys, decode, encode,
-    parse_hex, parse_toml,
+    Ed25519Signature, NetworkId, PreparedAmendment, SeatChange, ValidatorIndex, ValidatorKeys,
+    decode, encode, parse_hex, parse_toml,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -91,17 +91,31 @@ impl NewAdminFile {
 struct DraftFile {
     network_id: NetworkId,
     draft: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    prepare_certificate: Option<String>,
 }
 
-pub fn format_draft_file(network_id: NetworkId, draft: &Draft) -> Result<String> {
-    let draft = hex::encode(encode(draft));
-    let text = toml::to_string(&DraftFile { network_id, draft })?;
+/// `lock` is a quorum's approval of the draft's amendment in an earlier attempt.
+pub fn format_draft_file(
+    network_id: NetworkId,
+    draft: &Draft,
+    lock: Option<&PreparedAmendment>,
+) -> Result<String> {
+    let text = toml::to_string(&DraftFile {
+        network_id,
+        draft: hex::encode(encode(draft)),
+        prepare_certificate: lock.map(|lock| hex::encode(encode(&lock.certificate))),
+    })?;
     Ok(format!(
         "# `certda network approve` shows what this draft changes.\n{text}"
     ))
 }
 
-pub fn read_draft_file(path: &Path, network_id: NetworkId) -> Result<Draft> {
+/// Returns the draft, and any lock of [`format_draft_file`], unverified.
+pub fn read_draft_file(
+    path: &Path,
+    network_id: NetworkId,
+) -> Result<(Draft, Option<PreparedAmendment>)> {
     let file: DraftFile = read_toml_file(path, "a draft from `network amend`")?;
     ensure!(
         file.network_id == network_id,
@@ -109,6 +123,20 @@ pub fn read_draft_file(path: &Path, network_id: NetworkId) -> Result<Draft> {
         path.display(),
         file.network_id
     );
-    let decode_draft = || anyhow::Ok(decode(&parse_hex(&file.draft)?)?);
+    let decode_draft = || {
+        let draft: Draft = decode(&parse_hex(&file.draft)?)?;
+        let decode_lock = |text: &str| {
+            anyhow::Ok(PreparedAmendment {
+                amendment: draft.amendment.clone(),
+                certificate: decode(&parse_hex(text)?)?,
+            })
+        };
+        let lock = file
+            .prepare_certificate
+            .as_deref()
+            .map(decode_lock)
+            .transpose()?;
+        anyhow::Ok((draft, lock))
+    };
     decode_draft().with_context(|| path.display().to_string())
 }

@@ -4,15 +4,15 @@ use crate::exit::ExitReason;
 use anyhow::{Context, Result, bail};
 use certda_client::{Client, KeyRole, read_key_file};
 use certda_core::{
-    Amendment, Credential, Draft, Ed25519PublicKey, Ed25519SecretKey, Network, Principal, Refusal,
-    Request, ValidatorIndex, ValidatorKeys,
+    Amendment, Credential, Draft, Ed25519PublicKey, Ed25519SecretKey, Network, PreparedAmendment,
+    Principal, Refusal, Request, ValidatorIndex, ValidatorKeys,
 };
 use certda_net::CallError;
 use certda_validator::ValidatorConfig;
 use std::path::Path;
 use std::sync::{Arc, Once};
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Each try makes the validator query all others.
@@ -73,6 +73,17 @@ impl Operator {
             expects_rotation: self.has_new_keys(&draft.amendment) == Some(true),
         };
         self.send_request(&request, wait_report).await
+    }
+
+    /// Clears an earlier lock on another amendment (A4). A liar may have shown `lock` only to the drafter.
+    /// The validator usually refuses the commit itself, and the approval reports every other failure.
+    pub async fn submit_lock(&self, lock: PreparedAmendment) {
+        let request = Request::Commit {
+            prepared: Box::new(lock),
+            timestamp: self.client.environment.now(),
+        };
+        let call = self.client.transport.call(self.seat, &request);
+        let _ = timeout(self.client.timeout, call).await;
     }
 
     pub async fn withdraw_attempts(&self) -> Result<()> {

@@ -2,8 +2,8 @@
 
 use crate::harness::*;
 use bytes::Bytes;
-use certda_client::{Client, Reader, Writer, read_network_file};
-use certda_core::{Epoch, StateRoot};
+use certda_client::{Client, KeyRole, Reader, Writer, read_key_file, read_network_file};
+use certda_core::*;
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader};
 use std::sync::Arc;
@@ -31,6 +31,16 @@ pub fn create_draft(workspace: &Workspace, name: &str, changes: &str) -> String 
 
 pub fn approve_draft(workspace: &Workspace, approve: &str, seat: usize) -> Value {
     workspace.run_json(&format!("{approve} {}", format_config(seat)))
+}
+
+/// Every try must fail. On a busy machine, a refusal can also name a seat that answered late.
+fn wait_for_refusal(workspace: &Workspace, approve: &str, seat: usize, text: &str) {
+    wait_until(|| {
+        let output =
+            workspace.run_command(&format!("{approve} {} --timeout 3s", format_config(seat)));
+        assert_exit_code(&output, 3);
+        String::from_utf8_lossy(&output.stderr).contains(text)
+    });
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -319,8 +329,7 @@ fn a_draft_moves_only_the_seats_that_it_names_and_each_file_keeps_its_addresses(
     assert_ne!(expected[0], expected[1]);
 
     let moves = create_draft(&workspace, "moves", "--move 0=localhost:1 1=localhost:2");
-    let approve_moves = format!("{moves} {} --timeout 3s", format_config(2));
-    workspace.assert_failure(&approve_moves, 3, "the limit is 1: [0, 1]");
+    wait_for_refusal(&workspace, &moves, 2, "the limit is 1: [0, 1]");
     let occupied = format!("network amend --move 0={} --output draft", expected[0][1]);
     workspace.assert_failure(&occupied, 1, "the address of seat 1");
 
@@ -395,4 +404,92 @@ fn a_key_without_a_seat_waits_unless_its_directory_has_a_validators_data() {
     assert_eq!((is_waiting, exit_status), (true, None));
     assert_exit_code(&output, 1);
     assert!(String::from_utf8_lossy(&output.stderr).contains("holds a validator's data"));
+}
+
+#[test]
+fn one_address_with_a_rotated_key_suffices_beside_silent_ones() {
+    let workspace = Workspace::with_localnet(SHORT_WINDOW);
+    let first = read_network_file(&workspace.resolve_path("net/network.toml")).unwrap();
+    workspace.wait_until_ready();
+    workspace.run_json("localnet rotate-key --dir net 0");
+    let mut text = first.to_toml();
+    let _listeners = [1, 2, 3].map(|seat| {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let addresses = [
+            first.validators()[seat].address.clone(),
+            listener.local_addr().unwrap().to_string(),
+        ];
+        let [previous, silent] = addresses.map(|address| format!("{address:?}"));
+        text = text.replace(&previous, &silent);
+        listener
+    });
+    workspace.write_file("outdated.toml", text);
+    // On a busy machine, the command may end before its fetch.
+    wait_until(|| {
+        let status = "--state-dir empty status --network outdated.toml --timeout 2s --json";
+        let statuses: Value =
+            serde_json::from_slice(&workspace.run_command(status).stdout).unwrap();
+        statuses[0]["epoch"] == 1
+    });
+}
+
+/// Locks `seat` on an amendment with `retention_ms`, as a liar can who has seen a quorum's approvals.
+async fn lock_seat(workspace: &Workspace, seat: u16, retention_ms: u64, attempt: Timestamp) {
+    let network = read_network_file(&workspace.resolve_path("net/network.toml")).unwrap();
+    let read_keys = |seat: u16| {
+        let path = workspace.resolve_path(&format!("net/validators/{seat}/validator.key"));
+        ValidatorKeys::from_seed(read_key_file(&path, KeyRole::Validator).unwrap())
+    };
+    let mut amendment = network.create_amendment().unwrap();
+    amendment.retention_ms = Some(retention_ms);
+    let draft = Draft { amendment, attempt };
+    let message = VoteMessage::new(&network, &draft.create_statement(), attempt);
+    let mut approvals = draft.create_aggregator(network.clone());
+    for signer in 0..3 {
+        approvals.add_vote(
+            ValidatorIndex(signer),
+            &message.sign(&read_keys(signer).vote_key),
+        );
+    }
+    let client = Client::new(network);
+    client.transport.add_credential(Credential {
+        principal: Principal::Validator(ValidatorIndex(3)),
+        key: read_keys(3).identity_key,
+    });
+    let request = Request::Commit {
+        prepared: Box::new(PreparedAmendment {
+            amendment: draft.amendment,
+            certificate: approvals.build_certificate().unwrap().into_inner(),
+        }),
+        timestamp: client.environment.now(),
+    };
+    client.call(ValidatorIndex(seat), &request).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lock_that_only_the_drafter_has_seen_clears_an_earlier_one() {
+    let workspace = Workspace::with_localnet(&format!("{SHORT_WINDOW} --retention 1h"));
+    workspace.wait_until_ready();
+    // Seats 1 and 2 close both attempts, and seats 0 and 3 never run together.
+    for seat in [1, 2] {
+        workspace.run_json(&format!("network withdraw {}", format_config(seat)));
+    }
+    workspace.run_json("localnet kill --dir net 3");
+    lock_seat(&workspace, 0, 7_200_000, Timestamp(1)).await;
+    workspace.run_json(&format!("network withdraw {}", format_config(0)));
+    workspace.run_json("localnet kill --dir net 0");
+    workspace.run_json("localnet start --dir net 3");
+    lock_seat(&workspace, 3, 10_800_000, Timestamp(2)).await;
+    create_draft(&workspace, "locked", "--retry-locked");
+    workspace.run_json("localnet kill --dir net 3");
+    workspace.run_json("localnet start --dir net 0");
+
+    let approve = create_draft(&workspace, "retry", "--retry locked");
+    approve_draft(&workspace, &approve, 0);
+    approve_draft(&workspace, &approve, 1);
+    approve_draft(&workspace, &format!("{approve} --wait"), 2);
+    assert_eq!(
+        workspace.run_json("network update")["retention_ms"],
+        10_800_000
+    );
 }

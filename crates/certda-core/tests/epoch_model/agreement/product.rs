@@ -67,6 +67,7 @@ impl Product {
             let report = SeatReport {
                 is_ready: true,
                 clock_difference: Duration::ZERO,
+                ..SeatReport::default()
             };
             reports
                 .insert_answer(seat, report)

@@ -11,7 +11,9 @@ use crate::output::{check_output, print_summary, write_output};
 use crate::units::parse_positive_duration;
 use anyhow::{Context, Result, bail, ensure};
 use certda_client::{Client, Reader, read_grant_file};
-use certda_core::{Amendment, AppGrant, Network, ValidatorIndex, to_milliseconds};
+use certda_core::{
+    Amendment, AppGrant, Network, PreparedAmendment, ValidatorIndex, to_milliseconds,
+};
 use clap::ArgGroup;
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -90,8 +92,13 @@ pub async fn run_amend(options: &GlobalOptions, arguments: AmendArguments) -> Re
     let survey = Survey::collect(&client).await;
     survey.check_quorum()?;
     let (network, lock) = (&survey.network, survey.fetch_highest_lock(&client).await);
-    let amendment = match (&arguments.retry, &lock) {
-        (Some(path), _) => read_draft_file(path, network.id())?.amendment,
+    let retried = arguments
+        .retry
+        .as_ref()
+        .map(|path| read_draft_file(path, network.id()));
+    let (retried_draft, retried_lock) = retried.transpose()?.unzip();
+    let amendment = match (retried_draft, &lock) {
+        (Some(draft), _) => draft.amendment,
         (None, Some(lock)) if arguments.retry_locked => lock.amendment.clone(),
         (None, None) if arguments.retry_locked => {
             return Err(ExitReason::NotFound.to_error("no validator is locked on an amendment"));
@@ -103,12 +110,15 @@ pub async fn run_amend(options: &GlobalOptions, arguments: AmendArguments) -> Re
         !survey.is_in_force(&amendment)?,
         "the amendment is in force since epoch {epoch}"
     );
-    if let Some(lock) = lock.filter(|lock| lock.amendment != amendment) {
+    if let Some(lock) = lock.as_ref().filter(|lock| lock.amendment != amendment) {
         tracing::warn!(
             "a quorum has approved amendment {}, and validators that are locked on it refuse this one; see --retry-locked",
             lock.amendment_hash()
         );
     }
+    let own_lock = (lock.into_iter().chain(retried_lock.flatten()))
+        .filter(|lock| lock.amendment == amendment)
+        .max_by_key(PreparedAmendment::attempt);
     let draft = survey.create_draft(amendment, client.environment.now())?;
     let changes = describe_changes(&client, network, &draft.amendment).await?;
     if !options.json {
@@ -116,7 +126,7 @@ pub async fn run_amend(options: &GlobalOptions, arguments: AmendArguments) -> Re
     }
     write_output(
         &arguments.output,
-        format_draft_file(network.id(), &draft)?.as_bytes(),
+        format_draft_file(network.id(), &draft, own_lock.as_ref())?.as_bytes(),
     )?;
     let summary = json!({
         "epoch": epoch,

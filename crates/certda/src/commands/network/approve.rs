@@ -52,7 +52,7 @@ fn open_config(options: &GlobalOptions, path: &Path) -> Result<(ValidatorConfig,
 
 pub async fn run_approve(options: &GlobalOptions, arguments: ApproveArguments) -> Result<()> {
     let (config, client) = open_config(options, &arguments.config)?;
-    let draft = read_draft_file(&arguments.draft, client.network.id())?;
+    let (draft, lock) = read_draft_file(&arguments.draft, client.network.id())?;
     let hash = draft.amendment.compute_hash();
     if let Some(expected) = arguments.hash {
         ensure!(
@@ -74,6 +74,9 @@ pub async fn run_approve(options: &GlobalOptions, arguments: ApproveArguments) -
             .contains(&operator.seat);
         if !is_repeated && arguments.hash.is_none() {
             ask_for_confirmation(hash)?;
+        }
+        if let Some(lock) = lock {
+            operator.submit_lock(lock).await;
         }
         if let Err(error) = operator.approve_draft(&draft, &Once::new()).await
             && !Survey::collect(&client)
