@@ -25,10 +25,10 @@ Completion forgets an expired vote by the same limit.
 - The agreed time alone is evidence only on a full disk. Otherwise a restart under wrong clocks would delete data on a network without any write.
 - The limit decreases with the agreed time. One that did not would leave a validator that started under wrong clocks unprotected for its whole run. The price
   is that clocks which were all a year behind would delay deletion for a year. So a step counts in full once it has lasted for a retention: by then every earlier promise has been kept.
-- The limit starts anew at each start. Fifteen days of downtime and a restart under clocks that are all 15 days ahead give a validator the same inputs,
-  and the first must free the disk. No rule can protect the second.
+- Fifteen days of downtime and a restart under clocks that are all 15 days ahead give a validator the same inputs. The limit first started anew at each start, so that
+  the first case frees the disk. It now [resumes from the stored time](bugs/restart-bypasses-pace-of-deletion.md) unless the disk is short of space.
 
 The options were compared by argument, and by the cases in `repair_tests/clock_steps.rs`. Nothing was timed.
 
-**Cost.** After a lasting forward step of all clocks, a disk holds up to two retentions of data unless the validator restarts. After the horizon decreases, the usage
+**Cost.** After a lasting forward step of all clocks, a disk holds up to two retentions of data unless the validator restarts with a nearly full disk. After the horizon decreases, the usage
 counters may omit the blobs that had expired and are still stored.

@@ -25,6 +25,16 @@ impl Store {
         }
     }
 
+    /// The time up to which data has expired, or else that of the latest certificate, as after a
+    /// rebuild of the index. `None` without a certificate.
+    pub fn get_expiry_time(&self) -> Option<Timestamp> {
+        let clock = self.peek_index(|index| index.progress.clock);
+        let proven_time = Some(clock.get_proven_time()).filter(|time| *time > Timestamp(0));
+        clock
+            .get_evidence()
+            .map(|evidence| proven_time.unwrap_or(evidence))
+    }
+
     /// What the scrub and the verification have found since the last call. Each pass finds them again.
     pub fn take_early_expired(&self) -> Vec<EarlyExpiredCertificate> {
         std::mem::take(&mut self.early_expired.lock())

@@ -8,7 +8,8 @@ use crate::error::allow_missing;
 use crate::{Store, StoreError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use certda_core::{
-    AppId, CertifiedAmendment, Epoch, EpochEndTimes, MAX_NETWORK_FILE_BYTES, NetworkId,
+    AppId, CertificateKey, CertifiedAmendment, Epoch, EpochEndTimes, MAX_LIST_LENGTH,
+    MAX_NETWORK_FILE_BYTES, NetworkId, Parameters, SubjectHash, Timestamp,
 };
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
@@ -63,6 +64,34 @@ impl Store {
     /// The epoch file has had at least this epoch.
     pub fn get_marked_epoch(&self) -> Epoch {
         self.mark.lock().epoch
+    }
+
+    /// Raises the marked epoch, which a lock loss may have taken, to that of the latest certificates.
+    /// Precedes the first [`Self::mark_epoch`].
+    pub fn restore_marked_epoch(&self, parameters: &Parameters) -> Result<(), StoreError> {
+        let until = Timestamp(u64::MAX);
+        self.update_summaries()?;
+        let latest = self.read_index(|index| index.find_latest_leaf_start(until))?;
+        // Votes of two epochs can have timestamps this far out of order.
+        let mut after = CertificateKey {
+            timestamp: latest - (parameters.vote_window + 2 * parameters.clock_allowance),
+            subject_hash: SubjectHash::ZERO,
+        };
+        let mut epoch = Epoch::FIRST;
+        while let keys = self.list_certificate_keys(&after, until, MAX_LIST_LENGTH)?
+            && let Some(last) = keys.last()
+        {
+            after = *last;
+            for key in &keys {
+                epoch = epoch.max(self.read_certificate(key)?.map_or(epoch, |own| own.epoch));
+            }
+        }
+        let mut mark = self.mark.lock();
+        if mark.epoch < epoch {
+            (mark.epoch, mark.is_saved) = (epoch, false);
+            self.is_schedule_stale.store(true, Ordering::Release);
+        }
+        Ok(())
     }
 
     /// Records that an epoch file with `epoch` is durable, and that the store has its retention schedule.

@@ -57,6 +57,8 @@ pub(crate) struct Maintenance {
     /// Segments below this are wholly covered by a checkpoint.
     checkpointed_segment_id: SegmentId,
     checkpointed_damage_count: u64,
+    /// The expiry clock's time in the last checkpoint, from which deletion resumes after a crash.
+    checkpointed_time: Timestamp,
     previous_committed: LogAmount,
     pub preallocation_bytes: u64,
     pub space: SpaceState,
@@ -78,6 +80,7 @@ impl Maintenance {
             checkpointed_at: Duration::ZERO,
             checkpointed_segment_id: index.loaded_segment_id,
             checkpointed_damage_count: 0,
+            checkpointed_time: index.progress.clock.get_proven_time(),
             previous_committed: LogAmount::default(),
             preallocation_bytes: 0,
             space: SpaceState::default(),
@@ -365,6 +368,10 @@ impl Store {
                 .has_period_ended(interval, state.checkpointed_at, state.elapsed);
         self.read_index(|index| {
             let has_expired = || !index.list_droppable_segments().is_empty();
+            let is_time_outdated = index.retention.is_some_and(|retention| {
+                let max_age = retention.max_segment_age.max(CHECKPOINT_INTERVAL);
+                index.progress.clock.get_proven_time() > state.checkpointed_time + max_age
+            });
             Ok(!state.has_checkpoint
                 || self.is_rollover_due(state, index)
                 || committed.record_count - checkpointed.record_count >= CHECKPOINT_RECORD_COUNT
@@ -372,6 +379,7 @@ impl Store {
                 || committed.bytes - checkpointed.bytes >= CHECKPOINT_LOG_BYTES
                 || index.tables.count_changes() >= CHECKPOINT_CHANGE_COUNT
                 || index.damage_count != state.checkpointed_damage_count
+                || is_time_outdated
                 || (is_interval_over && (index.has_changes() || has_expired())))
         })
     }
@@ -398,6 +406,7 @@ impl Store {
             }
         }
         result?;
+        state.checkpointed_time = self.peek_index(|index| index.progress.clock.get_proven_time());
         state.replayed_segments.clear();
         for segment_id in state.dropped_segments.extract_if(.., |id| is_covered(id)) {
             let was_here = remove_segment(&*self.disk, segment_id)?;

@@ -6,9 +6,16 @@ use certda_core::{Parameters, Timestamp};
 /// The limit advances at most this many times as fast as the monotonic clock.
 const MAX_RATE: u32 = 2;
 
-/// It starts at the own clock, and again at the first agreed time: no monotonic clock spans a restart.
+fn advance_at_max_rate(sample: ClockSample) -> Timestamp {
+    sample.extrapolate_time() + (MAX_RATE - 1) * sample.sampled_at.elapsed()
+}
+
 #[derive(Default)]
 pub(crate) struct DeletionLimit {
+    /// The store's time at the start, until the limit from there has reached the agreed time. No monotonic
+    /// clock spans a restart, so a downtime looks like a step.
+    stored_time: Option<ClockSample>,
+    /// It starts at the own clock, and again at the first agreed time.
     limit: Option<ClockSample>,
     has_agreed_time: bool,
     /// The target of the forward step that the limit has not reached.
@@ -16,6 +23,19 @@ pub(crate) struct DeletionLimit {
 }
 
 impl DeletionLimit {
+    /// `stored_time` is `None` for a store without a certificate.
+    pub fn new(stored_time: Option<Timestamp>) -> Self {
+        Self {
+            stored_time: stored_time.map(ClockSample::new),
+            ..Self::default()
+        }
+    }
+
+    /// Counts the whole downtime as elapsed, because the disk needs the space.
+    pub fn accept_downtime(&mut self) {
+        self.stored_time = None;
+    }
+
     /// Returns the time for the store's maintenance, which is at most `now`.
     pub fn advance_time(
         &mut self,
@@ -31,9 +51,7 @@ impl DeletionLimit {
         }
         let max_lag = compute_max_lag(parameters);
         let target = agreed_time.unwrap_or(now) + max_lag;
-        let mut limit = self.limit.map_or(target, |limit| {
-            limit.extrapolate_time() + (MAX_RATE - 1) * limit.sampled_at.elapsed()
-        });
+        let mut limit = self.limit.map_or(target, advance_at_max_rate);
         self.step
             .take_if(|step| target + max_lag < step.extrapolate_time());
         // Whatever was promised before such a step has had its whole retention.
@@ -55,7 +73,13 @@ impl DeletionLimit {
         }
         limit = limit.min(target);
         self.limit = Some(ClockSample::new(limit));
-        limit.min(now)
+        self.stored_time.take_if(|stored| {
+            (self.has_agreed_time && advance_at_max_rate(*stored) >= target)
+                || stored.sampled_at.elapsed() > retention.saturating_add(max_lag)
+        });
+        (self.stored_time.map_or(limit, advance_at_max_rate))
+            .min(limit)
+            .min(now)
     }
 }
 

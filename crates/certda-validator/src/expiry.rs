@@ -6,6 +6,7 @@
 use crate::deletion_limit::DeletionLimit;
 use crate::validator::Validator;
 use certda_core::{Certificate, Parameters, Timestamp};
+use certda_store::StoreError;
 use parking_lot::Mutex;
 use std::ops::Range;
 use std::time::Duration;
@@ -13,6 +14,8 @@ use tokio::time::Instant;
 
 /// What the round trip of a sample may add to the difference between two correct clocks.
 const MAX_SAMPLE_ERROR: Duration = Duration::from_secs(1);
+/// With less than the reciprocal of this of their data free, the disks cannot wait for a gradual deletion.
+const MIN_FREE_SPACE_DIVISOR: u64 = 10;
 
 /// A time that advances with the monotonic clock.
 #[derive(Clone, Copy)]
@@ -32,9 +35,21 @@ impl ClockSample {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Expiry {
     state: Mutex<State>,
+}
+
+impl Expiry {
+    /// `stored_time` is the time up to which the store expired its data before this start.
+    pub fn new(stored_time: Option<Timestamp>) -> Self {
+        let state = State {
+            deletion_limit: DeletionLimit::new(stored_time),
+            ..State::default()
+        };
+        Self {
+            state: Mutex::new(state),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -180,10 +195,23 @@ impl Validator {
         }
     }
 
+    fn is_short_of_space(&self) -> bool {
+        let directories = self.store.get_directory_statistics();
+        let stored_bytes: u64 = directories.iter().map(|own| own.stored_bytes).sum();
+        let writable_bytes =
+            (directories.iter().map(|own| own.writable_bytes)).fold(0, u64::saturating_add);
+        self.store.get_statistics().write_error == Some(StoreError::DiskFull)
+            || writable_bytes < stored_bytes / MIN_FREE_SPACE_DIVISOR
+    }
+
     /// Returns the time by which the store may delete.
     pub(crate) fn advance_deletion_time(&self) -> Timestamp {
         let (now, agreed_time) = (self.environment.now(), self.get_agreed_time());
+        let is_short_of_space = self.is_short_of_space();
         let mut state = self.expiry.state.lock();
+        if is_short_of_space {
+            state.deletion_limit.accept_downtime();
+        }
         let parameters = self.compute_storage_parameters(state.deletion_time);
         state.deletion_time = (state.deletion_limit).advance_time(&parameters, now, agreed_time);
         state.deletion_time

@@ -143,6 +143,9 @@ impl Validator {
         if recover && lock_loss.is_none() {
             store.mark_lock_loss(lock_loss.insert("the operator passed --recover".to_owned()))?;
         }
+        if lock_loss.is_some() {
+            store.restore_marked_epoch(network.parameters())?;
+        }
         let source = next_keys.as_deref();
         let epoch_file =
             seat.update_directory(&store, &network, stored_epochs, source, &mut lock_loss)?;
@@ -189,7 +192,7 @@ impl Validator {
             ),
             completion: CompletionState::new(network.thresholds()),
             repair: Repair::new(network.thresholds(), &limits),
-            expiry: Expiry::default(),
+            expiry: Expiry::new(store.get_expiry_time()),
             governance: Governance::new(store.read_agreement()?),
             grant_digest: GrantDigestCache::default(),
             unsent_grants: UnsentGrants::default(),

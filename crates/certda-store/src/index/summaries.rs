@@ -68,7 +68,7 @@ impl Index {
     }
 
     /// The latest start of a non-empty leaf that is at most `limit`, or zero.
-    pub(super) fn find_latest_leaf_start(&self, limit: Timestamp) -> io::Result<Timestamp> {
+    pub fn find_latest_leaf_start(&self, limit: Timestamp) -> io::Result<Timestamp> {
         let mut buckets = vec![Bucket::ROOT];
         while let Some(bucket) = buckets.pop() {
             if bucket.level == 0 {

@@ -123,14 +123,52 @@ async fn a_brief_step_of_all_clocks_loses_no_earlier_or_later_blob() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restart_of_all_validators_while_their_clocks_are_ahead_loses_nothing() {
+    let world = start_custom_network(4, &[], RETENTION).await;
+    let app = create_app(&world);
+    let blob_id = certify_blob(&app).await;
+    sleep(Duration::from_secs(60)).await;
+    step_all_clocks(&world, DAY).await;
+    for _ in 0..2 {
+        inject_fault(&world, Fault::NetworkPowerLoss, TARGET, Duration::ZERO);
+        sleep(Duration::from_secs(20)).await;
+        certify_blob(&app).await;
+        sleep(SAMPLING_DURATION).await;
+    }
+    step_all_clocks(&world, Duration::ZERO).await;
+    assert_stored(&world, &[blob_id]).await;
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_with_room_expires_its_data_within_a_retention_after_downtime() {
+    let world = start_custom_network(4, &[], Some(SHORT_RETENTION)).await;
+    let app = create_app(&world);
+    let blob_id = certify_blob(&app).await;
+    sleep(SHORT_RETENTION / 3).await;
+    (world.cluster.lock().get_node(TARGET)).stop_for(10 * SHORT_RETENTION);
+    sleep(10 * SHORT_RETENTION + SAMPLING_DURATION).await;
+    certify_blob(&app).await;
+    sleep(SHORT_RETENTION).await;
+    assert_eq!(list_holders(&world, blob_id).await, []);
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_validator_that_expired_blobs_early_restores_them_after_the_correction() {
     let world = start_custom_network(4, &[], RETENTION).await;
     let app = create_app(&world);
     let blob_id = certify_blob(&app).await;
     sleep(Duration::from_secs(60)).await;
     step_all_clocks(&world, DAY).await;
-    // After a restart, a day of downtime looks the same.
+    // After a restart, a day of downtime looks the same, and a full disk cannot wait.
+    let disk = world.cluster.lock().get_node(TARGET).disk.clone();
+    disk.set_capacity(Some(count_used_bytes(&disk)));
     restart_target(&world);
+    tokio::spawn(async move {
+        sleep(Duration::from_millis(1500)).await;
+        disk.set_capacity(None);
+    });
     wait_until_ready(&world).await;
     certify_blob(&app).await;
     sleep(Duration::from_secs(20)).await;

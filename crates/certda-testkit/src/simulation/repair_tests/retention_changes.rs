@@ -390,6 +390,29 @@ async fn a_validator_without_its_epoch_file_and_format_mark_keeps_its_fragments(
     finish_test(&world);
 }
 
+/// They agree on the time in the first epoch. Only their logs show a later one.
+#[tokio::test(start_paused = true)]
+async fn a_quorum_without_epoch_files_and_format_marks_keeps_its_fragments() {
+    let world = start_with_retention(SHORT).await;
+    change_retention(&world, Some(LONG)).await;
+    post_blobs(&world, 1, None).await;
+    let blob_id = world.ledger.lock().list_certifiable()[0].subject.blob_id();
+    sleep(Duration::from_secs(10)).await;
+    stop_seat(&world, V3, 2 * MEDIUM);
+    for seat in [V0, V1, V2] {
+        assert!(world.cluster.lock().reserve_loss(seat, Loss::Detected, 3));
+        let disk = world.cluster.lock().get_node(seat).disk.clone();
+        for name in ["epochs", "format"] {
+            disk.remove_file(name).unwrap();
+        }
+        stop_seat(&world, seat, Duration::ZERO);
+    }
+    sleep(MEDIUM).await;
+    assert_eq!(get_seat_status(&world, V0).unwrap().epoch, Epoch::FIRST);
+    assert_eq!(list_holders(&world, blob_id).await, [V0, V1, V2]);
+    finish_test(&world);
+}
+
 /// No validator has the blob. The one of epoch 1 may also have a hidden certificate of epoch 0.
 #[tokio::test(start_paused = true)]
 async fn a_lost_blob_is_not_reported_as_expired_within_an_earlier_promise() {

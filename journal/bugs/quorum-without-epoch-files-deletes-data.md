@@ -1,0 +1,16 @@
+# A quorum without its `epochs` and `format` files deleted promised data
+
+**Found by** an independent review, on four processes. After a change to a longer retention, three validators lost both files and started with the first network file.
+They agreed on the time in the first epoch, and deleted by its retention. The fault model listed that as an exception.
+
+**Cause.** Only those two files showed that the directory had been in a later epoch.
+
+**Fix.** The log shows it too. A start after a lock loss reads the certificates of the latest vote window, and their epoch raises the marked one, below which nothing expires.
+No format changes, so it also protects the directories of 0.3.0.
+
+**Tried first:** logging the agreement state in each new epoch. That also covers a validator that has voted in the new epoch and stored none of its certificates, which lasts for seconds.
+But the rule that discards a clock error reads that state's epoch as "has signed in this epoch".
+
+**Cost.** At nominal load, about 12,000 small reads at a start after a lock loss. Not timed.
+
+**Test.** `a_quorum_without_epoch_files_and_format_marks_keeps_its_fragments`, with a blob that no head names.
