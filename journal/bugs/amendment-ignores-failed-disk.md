@@ -6,6 +6,6 @@
 
 **Fix.** H7 and the review of a draft use the function behind `/ready`. A suspension alone does not count, since an app can make one permanent.
 
-**Cost.** While more than f validators have a problem, such as a full disk, no seat can be replaced or moved. The retention and the admin key can still change.
+**Cost.** While more than f validators have a problem, such as a full disk, no seat can be replaced or moved. Rotations, the retention and the admin key are unaffected.
 
 **Test.** `a_seat_is_not_changed_beside_a_failed_disk_but_beside_a_suspension`.

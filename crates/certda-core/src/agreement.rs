@@ -21,6 +21,8 @@ pub struct SeatReport {
     pub clock_difference: Duration,
     /// The draft that its operator has approved last.
     pub approval: Option<DraftId>,
+    /// Whether it holds the keys that the draft in question gives its seat, and so would keep its data.
+    pub has_new_keys: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -349,7 +351,10 @@ fn check_available_seats(
     reports: &EpochAnswers<SeatReport>,
 ) -> Result<(), AgreementError> {
     let network = reports.network();
+    let is_rotation =
+        |seat: &_| (reports.answers().get(seat)).is_some_and(|report| report.has_new_keys);
     let changed_seats: BTreeSet<_> = (amendment.seat_changes.iter().map(|change| change.seat))
+        .filter(|seat| !is_rotation(seat))
         .chain(amendment.list_moves().map(|(seat, _)| seat))
         .collect();
     if changed_seats.is_empty() {

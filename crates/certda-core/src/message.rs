@@ -5,9 +5,9 @@ use crate::{
     AppGrant, AppId, AppState, AppSummariesPage, AppUsage, AttestedHeader, Authentication,
     BlobHeader, BlobId, BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateClaim,
     CertificateCopy, CertificateKey, CertifiedAmendment, Codec, Completion, Delegation, Draft,
-    DraftId, Epoch, Fragment, HeadChanges, HeadQuery, Intent, Intents, Mark, PreparedAmendment,
-    Proposal, Refusal, RoundPromise, SignatureHint, StateHeader, Subject, Timestamp,
-    ValidatorStatus, Vote, WriterRound,
+    DraftId, Ed25519PublicKey, Epoch, Fragment, HeadChanges, HeadQuery, Intent, Intents, Mark,
+    PreparedAmendment, Proposal, Refusal, RoundPromise, SignatureHint, StateHeader, Subject,
+    Timestamp, ValidatorStatus, Vote, WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -207,6 +207,8 @@ pub enum Request {
     ConfirmCertificates { claims: List<CertificateClaim> },
     /// `HeadChanges`, once there are any, or after 10 s. Needs no authentication.
     WatchHeads(HeadQuery),
+    /// `Done` if the validator's next key file has this identity key. Needs a validator's authentication.
+    ConfirmNextKey(Ed25519PublicKey),
 }
 
 impl Request {

@@ -12,6 +12,7 @@ const READY: SeatReport = SeatReport {
     is_ready: true,
     clock_difference: ALLOWANCE,
     approval: None,
+    has_new_keys: false,
 };
 const NOT_READY: SeatReport = SeatReport {
     is_ready: false,
@@ -208,6 +209,23 @@ fn a_moved_seat_counts_as_unavailable() {
     );
     assert_refused!(
         approve_moves(&[1], &[READY; 6]),
+        AgreementError::TooManyUnavailableSeats { .. }
+    );
+}
+
+#[test]
+fn a_seat_that_holds_its_new_keys_counts_only_if_it_moves() {
+    let (network, state) = (create_first_network(), AgreementState::default());
+    let rotating = SeatReport {
+        has_new_keys: true,
+        ..READY
+    };
+    let reports = [rotating, NOT_READY, NOT_READY, READY, READY, READY, READY];
+    let mut draft = create_draft(&network, &[(0, 10)], NOW);
+    approve_with_reports(&state, &network, &draft, &reports).unwrap();
+    draft.amendment.addresses[0] = "moved:1".into();
+    assert_refused!(
+        approve_with_reports(&state, &network, &draft, &reports),
         AgreementError::TooManyUnavailableSeats { .. }
     );
 }

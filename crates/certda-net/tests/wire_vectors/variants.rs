@@ -196,6 +196,7 @@ pub fn list_requests() -> Vec<Request> {
             cursor: Some(FEED_CURSOR),
             since: Timestamp(4),
         }),
+        Request::ConfirmNextKey(Ed25519PublicKey([0xe7; 32])),
     ]
 }
 

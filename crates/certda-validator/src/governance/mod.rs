@@ -11,7 +11,8 @@ mod requests;
 use crate::validator::Validator;
 use certda_core::{
     AgreementError, AgreementState, AgreementStatus, EpochAnswers, PreparedAmendment, Record,
-    Refusal, Request, Response, SeatReport, Timestamp, ValidatorIndex, ValidatorStatus, Verified,
+    Refusal, Request, Response, SeatChange, SeatReport, Timestamp, ValidatorIndex, ValidatorStatus,
+    Verified,
 };
 use certda_net::JobClass;
 use futures::future::join_all;
@@ -140,8 +141,18 @@ impl Validator {
         Some((*status, difference))
     }
 
-    /// Asks every seat for its readiness and its clock.
-    async fn collect_seat_reports(&self) -> Result<EpochAnswers<SeatReport>, Refusal> {
+    /// Whether the present validator of the seat of `change` holds the new keys.
+    async fn is_rotation(&self, change: &SeatChange) -> bool {
+        let request = Request::ConfirmNextKey(change.identity_key);
+        let call = self.call_peer_within(REPORT_TIMEOUT, change.seat, &request);
+        matches!(call.await, Ok(Response::Done))
+    }
+
+    /// Asks every seat for its readiness and its clock, and those of `changes` for their next keys.
+    async fn collect_seat_reports(
+        &self,
+        changes: &[SeatChange],
+    ) -> Result<EpochAnswers<SeatReport>, Refusal> {
         let reports = EpochAnswers::new(&self.network);
         let query_seat = async |seat| {
             let (status, clock_difference) = self.query_seat_status(seat).await?;
@@ -149,6 +160,10 @@ impl Validator {
                 is_ready: status.is_ready_and_healthy(),
                 clock_difference,
                 approval: status.agreement.approval,
+                has_new_keys: match changes.iter().find(|change| change.seat == seat) {
+                    Some(change) => self.is_rotation(change).await,
+                    None => false,
+                },
             };
             Some((seat, report))
         };

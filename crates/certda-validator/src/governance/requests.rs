@@ -2,8 +2,8 @@
 
 use crate::validator::Validator;
 use certda_core::{
-    AgreementError, AgreementState, Draft, DraftId, PreparedAmendment, Refusal, Response,
-    Timestamp, ValidatorIndex,
+    AgreementError, AgreementState, Draft, DraftId, Ed25519PublicKey, PreparedAmendment, Refusal,
+    Response, Timestamp, ValidatorIndex,
 };
 use std::sync::Arc;
 
@@ -24,15 +24,11 @@ impl Validator {
         Ok((self.check_has_locks()).map_err(|_| AgreementError::Recovering)?)
     }
 
-    /// The operator may be able to read a key file that this process cannot.
-    async fn check_next_keys(&self, draft: &Draft) -> Result<(), Refusal> {
-        let next_keys = (self.read_next_keys().await)
-            .inspect_err(|error| tracing::error!(%error, "cannot read the next key"));
-        let next_key = (next_keys.ok().flatten()).map(|keys| keys.identity_key.public_key());
-        let mut changes = draft.amendment.seat_changes.iter();
-        match changes
-            .any(|change| change.seat == self.index && Some(change.identity_key) == next_key)
-        {
+    /// Fails unless the next key file has `identity_key`. The operator may be able to read a key file
+    /// that this process cannot.
+    async fn check_next_key(&self, identity_key: Option<Ed25519PublicKey>) -> Result<(), Refusal> {
+        let next_keys = self.read_next_keys().await.ok().flatten();
+        match next_keys.is_some_and(|keys| Some(keys.identity_key.public_key()) == identity_key) {
             true => Ok(()),
             false => Err(Refusal::Agreement {
                 cause: "the validator cannot read its next key file, so it would lose its seat"
@@ -42,6 +38,16 @@ impl Validator {
         }
     }
 
+    pub(crate) async fn confirm_next_key(
+        &self,
+        sender: ValidatorIndex,
+        identity_key: Ed25519PublicKey,
+    ) -> Result<Response, Refusal> {
+        // Each request reads a file and derives its keys.
+        self.admission.charge_peer_penalty(sender);
+        (self.check_next_key(Some(identity_key)).await).map(|()| Response::Done)
+    }
+
     pub(crate) async fn approve_draft(
         &self,
         sender: ValidatorIndex,
@@ -49,11 +55,13 @@ impl Validator {
         expects_rotation: bool,
     ) -> Result<Response, Refusal> {
         self.check_operator(sender)?;
+        let changes = &draft.amendment.seat_changes;
         if expects_rotation {
-            self.check_next_keys(&draft).await?;
+            let own_change = changes.iter().find(|change| change.seat == self.index);
+            (self.check_next_key(own_change.map(|change| change.identity_key))).await?;
         }
         let id = draft.compute_id();
-        let reports = self.collect_seat_reports().await?;
+        let reports = self.collect_seat_reports(changes).await?;
         let keys = self.get_keys();
         self.update_agreement_with_clock(reports, move |state, reports, now| {
             let status = state.create_status(reports.network().epoch());
@@ -73,7 +81,7 @@ impl Validator {
         sender: ValidatorIndex,
     ) -> Result<Response, Refusal> {
         self.check_operator(sender)?;
-        let reports = self.collect_seat_reports().await?;
+        let reports = self.collect_seat_reports(&[]).await?;
         (self.update_agreement_with_clock(reports, AgreementState::withdraw_attempts)).await?;
         tracing::info!("withdrew from every attempt so far");
         Ok(Response::Done)

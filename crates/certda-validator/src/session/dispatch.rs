@@ -242,7 +242,7 @@ impl ValidatorSession {
                 validator.read_certificates(keys.0.clone()).await
             }
             _ => {
-                self.get_peer().await?;
+                let peer = self.get_peer().await?;
                 match *request {
                     Request::CatchUp { after } => validator.answer_catch_up(after),
                     Request::ListAppSummaries { after } => validator.list_app_summaries(after),
@@ -250,6 +250,7 @@ impl ValidatorSession {
                         validator.read_selected_apps(&app_ids.0)
                     }
                     Request::GetApproval(id) => Ok(validator.read_approval(id)),
+                    Request::ConfirmNextKey(key) => validator.confirm_next_key(peer, key).await,
                     Request::GetIntents { app_id } => validator.read_intents(app_id),
                     Request::GetAttestedHeaders { app_id, sequence } => {
                         validator.list_attested_headers(app_id, sequence)

@@ -407,6 +407,27 @@ fn a_key_without_a_seat_waits_unless_its_directory_has_a_validators_data() {
 }
 
 #[test]
+fn a_key_is_rotated_while_another_validator_is_down() {
+    let workspace = Workspace::with_localnet(SHORT_WINDOW);
+    workspace.wait_until_ready();
+    workspace.run_json("localnet kill --dir net 1");
+    workspace.run_json("keygen validator --seat 3 --output next.key --public-output 3.toml");
+    let approve = create_draft(&workspace, "draft", "--validator 3.toml");
+    wait_for_refusal(&workspace, &approve, 0, "the limit is 1: [1, 3]");
+
+    workspace.write_file(
+        "net/validators/3/validator.key.next",
+        workspace.read_file("next.key"),
+    );
+    approve_draft(&workspace, &approve, 0);
+    approve_draft(&workspace, &approve, 2);
+    approve_draft(&workspace, &format!("{approve} --wait"), 3);
+    workspace.write_blob("block", 1000);
+    let state = workspace.run_json(&format!("post block --state-root {}", format_root(1)));
+    assert_eq!(state["epoch"], 1);
+}
+
+#[test]
 fn one_address_with_a_rotated_key_suffices_beside_silent_ones() {
     let workspace = Workspace::with_localnet(SHORT_WINDOW);
     let first = read_network_file(&workspace.resolve_path("net/network.toml")).unwrap();

@@ -1,0 +1,12 @@
+# f validators that were not `ready` blocked every other key rotation
+
+**Found by** a review of the rules for amendments, and listed as a known issue. With one validator of four down or lying, a leaked key of another could not be rotated.
+
+**Cause.** H7 counted every seat with new keys as a new validator without data, since an amendment does not say who holds the keys.
+
+**Fix.** An approving validator asks each such seat with `ConfirmNextKey`, on a connection that pins the seat's present key. A seat that confirms, and does not move, keeps its data and its locks, so it does not count.
+A seat that lies is faulty already, and stays one faulty seat. An amendment of such rotations alone skips H7.
+
+**Cost.** One more request. An operator who deletes the next key between the last approval and the certificate loses the seat, and H7 has not reserved for that.
+
+**Tests.** `a_key_is_rotated_while_another_validator_is_down`, `a_seat_that_holds_its_new_keys_counts_only_if_it_moves`.
