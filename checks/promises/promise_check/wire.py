@@ -100,7 +100,7 @@ class FragmentClient:
         """Returns the payloads that arrive before the timeout, by their index in `blob_ids`."""
         command = ["timeout", str(CONNECTION_TIMEOUT_SECONDS), self.openssl, "s_client", "-brief"]
         command += ["-nocommands", RAW_PUBLIC_KEY_OPTION, "-connect", address]
-        command += ["-alpn", f"certda/3/{self.network_id}"]
+        command += ["-alpn", f"certda/4/{self.network_id}"]
         payloads: dict[int, bytes] = {}
         with (
             suppress(BrokenPipeError, struct.error),

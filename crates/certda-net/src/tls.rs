@@ -24,7 +24,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-const PROTOCOL_NAME: &str = "certda/3";
+const PROTOCOL_NAME: &str = "certda/4";
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-certda-channel-binding";
 /// Long, because a server that has just started does the handshakes of all its clients at once.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);

@@ -59,7 +59,7 @@ async fn answer_call(create_bytes: impl FnOnce(u64) -> Vec<u8>) -> Result<Respon
         pool: _pool,
         call,
         stream,
-    } = start_exchange(0, "certda/3").await;
+    } = start_exchange(0, "certda/4").await;
     let mut stream = stream.unwrap();
     let mut frame = encode_raw_request(0, false, &PLAIN_REQUEST);
     stream.read_exact(&mut frame).await.unwrap();
@@ -71,7 +71,7 @@ async fn answer_call(create_bytes: impl FnOnce(u64) -> Vec<u8>) -> Result<Respon
 
 #[tokio::test]
 async fn server_without_the_secret_key_is_rejected() {
-    let error = start_exchange(1, "certda/3").await.call.await.unwrap_err();
+    let error = start_exchange(1, "certda/4").await.call.await.unwrap_err();
     assert!(
         error.to_string().contains("does not have the identity key"),
         "{error}"
@@ -84,7 +84,7 @@ async fn other_protocol_version_is_named() {
     assert!(
         error
             .to_string()
-            .contains("does not support protocol version certda/3"),
+            .contains("does not support protocol version certda/4"),
         "{error}"
     );
 }

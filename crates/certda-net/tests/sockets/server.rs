@@ -273,7 +273,7 @@ async fn handshake_parameters_are_pinned() {
     let result = open_raw_stream(fixture.get_address(), network_id, key).await;
     let (stream, binding) = result.unwrap();
     let (_, connection) = stream.get_ref();
-    let protocol = format!("certda/3/{}", hex::encode(network_id.0));
+    let protocol = format!("certda/4/{}", hex::encode(network_id.0));
     assert_eq!(connection.alpn_protocol(), Some(protocol.as_bytes()));
     let suite = connection.negotiated_cipher_suite().unwrap().suite();
     assert_eq!(suite, rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
