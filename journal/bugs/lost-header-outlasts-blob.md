@@ -1,25 +1,28 @@
-# A lost header outlasts its blob
+# An unfinished header outlasted its blob
 
-**Found by** [the simulation](../simulation.md).
+**Found by** [the simulation](../simulation.md), and again by an independent test of power losses.
 
-**Symptom.** An app loses its directory while a header is on more than f validators, and a partition prevents its completion for the retention. Every later post gets
-`PendingUnrecoverable` until the app posts the lost bytes.
+**Symptom.** An outage begins during a write, and lasts longer than the retention. Every later post got `PendingUnrecoverable` until the app posted the old bytes.
+A writer returns before any validator has stored the certificate, so the block may have been acknowledged, and discarded by the app.
 
-**Cause.** Fragments expire and locks do not (S13). The holders refuse the denial, and nobody can vote for the header without its blob.
+**Cause.** Fragments expired and locks did not. The holders of the lock vote for no rival, and nobody can vote for the header without its blob.
 
-**No rule continues the chain.** Neither [storing the blob first](../blob-before-header.md) nor [intents](../intents.md) help. Every quorum includes a holder, so the chain continues only in one of two ways:
+**The earlier argument.** This file used to say that no rule continues the chain. A holder that votes for a rival may fork it, and a vote without a fragment breaks P1.
+Both are true. But the argument took for granted that the fragments are gone, which was our own choice.
 
-| Way | Why it is unsafe |
-|---|---|
-| A holder votes for another header | The lost one may have a hidden certificate, which verifies for ever. After the expiry, a quorum's denial of the blob no longer rules that out |
-| Validators certify the header without its blob, as expired | Nothing that they keep shows that the blob was ever retrievable. A dishonest app and f liars give one correct validator a fragment, wait for the retention, and have a certified state whose block no auditor could ever read |
+**Fix.** The store keeps a fragment past its promise while a binding lock or an intent above the head names it (`index/unfinished_blobs.rs`). Prepared intents count, because the signed header may reach one validator only.
+Relocation copies such a fragment out of its expired segment, with its old timestamp. So it is no new promise and no claim under S20, and no stored format changed. The next writer renews or retrieves the blob, and finishes the header.
 
-On at most f validators, the header is replaced.
+- An app's kept blobs end where they exceed its quota times the retention, and after 256 blobs. The first is always kept.
+- Validators still complete no expired signature, and do not repair a kept fragment. So nothing new can delay `ready`.
+- A kept fragment must not block a takeover for ever. See [the last fragments](takeover-renews-last-fragments.md).
+- The state still reads as expired until a writer finishes it. As pending, one dishonest app would fail every audit of all apps for good. A holder cannot deny the blob, so a reader also accepts q validators without an unexpired promise as evidence.
 
-Both rest on runs that the validators cannot tell apart. With n = 4, let validators 0 and 1 hold the lock, and let 2 and 3 report none. Validator 3 may be a liar that voted too, so that a certificate exists, and a vote of 0 or 1 for a rival forks that run.
-Or validator 1 may be the liar, with a dishonest app, so that the blob never had k holders. A vote of 2 or 3 for the header without its fragment breaks P1 in that run.
+**Cost.** A dishonest or abandoned app holds up to one more retention's worth of its quota, without a time limit. Each checkpoint looks up the blobs of the expired locks and intents.
 
-**It is a wait, and no wrong answer.** An honest app can be affected, if an outage that began during a write lasts for the whole retention. It gets a retryable error that names the block, and no sequence is reported as free.
-That block was never acknowledged, so the app still has it if it follows the documentation, and posting it ends the wait. So the case is in the fault model's table of waits.
+**What remains.** Fewer than k correct validators keep the blob if disks are replaced between the expiry and the app's next write, or if an earlier release has deleted it.
+With `post_state`, the quorum that stores the blob can also differ from the one that has the intent, if the outage begins before repair has spread the blob. The two share k validators, which may include liars.
 
-**Test.** `a_chain_waits_for_the_expired_block_of_a_locked_header`.
+**Tests.** `a_chain_continues_after_a_locked_header_has_expired`, `an_acknowledged_block_outlasts_a_power_loss_before_its_submission`, `an_expired_header_is_finished_beside_each_liar`, and the store's `unfinished_blobs`.
+The model of takeovers has kept fragments. It no longer excuses a wait for a block that was posted in one call, and refutes the mutation `KeptFragments`.
+The simulated app no longer posts an expired block again while k correct validators hold it.

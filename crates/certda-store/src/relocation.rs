@@ -118,7 +118,7 @@ impl Store {
                     && index.late_promise_count == scan.late_promise_count
                     && segment.is_some_and(|segment| index.can_release_segment(segment))
                 {
-                    index.release_segment(segment_id);
+                    index.release_segment(segment_id)?;
                 }
                 Ok(())
             })?;

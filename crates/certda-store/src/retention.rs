@@ -39,6 +39,11 @@ impl Retention {
         timestamp + self.promise_slack < horizon
     }
 
+    /// What an app with a quota of `bytes_per_second` can post in one period.
+    pub fn compute_period_bytes(&self, bytes_per_second: u64) -> u64 {
+        bytes_per_second.saturating_mul(to_milliseconds(self.period)) / 1000
+    }
+
     /// Deletable timestamps share the latest deletable slot, which bounds the number of slots.
     pub fn select_slot(&self, timestamp: Timestamp, horizon: Timestamp) -> Timestamp {
         let latest_deletable = horizon - self.promise_slack - Duration::from_millis(1);

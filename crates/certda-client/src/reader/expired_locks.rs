@@ -1,8 +1,9 @@
 //! Tells locked headers that validators no longer complete, because they have expired, from pending ones.
 
+use super::poll::Poll;
 use super::retry::Attempt;
 use super::{FetchOutcome, ReadError, Reader};
-use certda_core::{BlobId, Timestamp};
+use certda_core::{BlobId, List, Request, Response, Timestamp};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -11,7 +12,7 @@ pub(super) type LockedBlob = (BlobId, Timestamp);
 
 impl Reader {
     /// `Expired` if all of the locked blobs are, and `Pending` otherwise. A completion's certificate
-    /// lasts longer than its lock shows, so a quorum must also deny each blob.
+    /// lasts longer than its lock shows, so a quorum must also deny each blob, or keep it only for the lock.
     pub(super) async fn explain_locks(
         &self,
         list_blobs: impl FnOnce() -> Option<Vec<LockedBlob>> + Send + 'static,
@@ -27,6 +28,9 @@ impl Reader {
             return ReadError::Pending;
         };
         let is_denied = |(blob_id, _): LockedBlob| async move {
+            if self.has_only_expired_promises(blob_id, now, attempt).await {
+                return true;
+            }
             let outcome = self.fetch_blob(blob_id, &Mutex::default(), attempt).await;
             matches!(outcome, FetchOutcome::NotFound)
         };
@@ -37,5 +41,34 @@ impl Reader {
             true => ReadError::Pending,
             false => ReadError::Expired { timestamp },
         }
+    }
+
+    /// Whether `q` validators have no unexpired promise on the blob, and one of them keeps its fragment
+    /// (S13). They include a correct signer of each certificate, whose promise lasts as long as that.
+    async fn has_only_expired_promises(
+        &self,
+        blob_id: BlobId,
+        now: Timestamp,
+        attempt: Attempt,
+    ) -> bool {
+        let Some(retention) = self.client.network.find_longest_retention() else {
+            return false;
+        };
+        let blob_ids = List(vec![blob_id]);
+        let mut poll = Poll::new_broadcast(self, Request::GetPromises { blob_ids }, attempt);
+        let (mut expired_count, mut has_holder) = (0, false);
+        while let Some(answer) = poll.receive_answer().await {
+            if let Response::Promises(List(promises)) = answer.response
+                && let [promised] = promises[..]
+                && promised.is_none_or(|promised| promised + retention < now)
+            {
+                expired_count += 1;
+                has_holder |= promised.is_some();
+                if expired_count >= poll.network().thresholds().quorum() {
+                    return has_holder;
+                }
+            }
+        }
+        false
     }
 }

@@ -11,10 +11,9 @@ use super::context::Context;
 use super::error::{Interruption, WriteError};
 use super::observations::compute_grace_period;
 use super::path_probe::BLOCK_ROUND_TRIP_COUNT;
-use super::retrieval::retrieve_blob;
-use crate::Reader;
+use super::retrieval::read_blob;
 use certda_core::{
-    BlobId, Certificate, EncodedBlob, Network, Refusal, Request, Response, StateHeader, Timestamp,
+    Certificate, EncodedBlob, Network, Refusal, Request, Response, StateHeader, Timestamp,
     ValidatorIndex, Verified, WriterRound,
 };
 use certda_net::{CallError, JobClass, Replies, Reply, SharedRequest};
@@ -555,17 +554,4 @@ async fn wait_for_replies(replies: &mut Replies, count: usize, batch_end: Instan
         }
     }
     poll_fn(|waker| replies.poll_replies(waker, 0)).await
-}
-
-async fn read_blob(
-    context: &Context,
-    blob_id: BlobId,
-    certificate: Option<&Verified<Certificate>>,
-) -> Result<EncodedBlob, WriteError> {
-    let (reader, budget) = (
-        Reader::new(context.client.clone()),
-        context.retrieval_budget.lock().clone(),
-    );
-    let bytes = retrieve_blob(reader, budget, blob_id, certificate).await?;
-    context.encode_blob(bytes).await
 }

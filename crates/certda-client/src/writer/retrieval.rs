@@ -1,5 +1,6 @@
 //! Where a writer finds a blob that some validators lack: in a waiting call, or by a read under a budget.
 
+use super::context::Context;
 use super::error::WriteError;
 use crate::{ReadError, Reader};
 use bytes::Bytes;
@@ -19,7 +20,7 @@ pub(super) type LazyBlob = Shared<BoxFuture<'static, Result<EncodedBlob, WriteEr
 /// Returns its bytes to a [`RetrievalBudget`] when it is dropped.
 pub type MemoryGuard = Box<dyn Send>;
 
-/// The memory for the blobs that writers retrieve. A writer keeps each only until it has queued its
+/// The memory for the blobs that writers retrieve. A writer keeps each only until a quorum has its
 /// fragments, and holds no guard while it waits for another.
 pub trait RetrievalBudget: Send + Sync {
     /// `None` if `size` bytes are not free.
@@ -65,7 +66,7 @@ impl AsRef<[u8]> for GuardedBytes {
 
 /// The result holds its memory until its last slice is dropped. With `certificate`, an expired blob is
 /// reported as such.
-pub(super) async fn retrieve_blob(
+async fn retrieve_blob(
     reader: Reader,
     budget: Arc<dyn RetrievalBudget>,
     blob_id: BlobId,
@@ -105,6 +106,19 @@ pub(super) async fn retrieve_blob(
         let larger_guard = budget.wait_for_bytes(size).await;
         *guard.lock() = Some((size, larger_guard));
     }
+}
+
+pub(super) async fn read_blob(
+    context: &Context,
+    blob_id: BlobId,
+    certificate: Option<&Verified<Certificate>>,
+) -> Result<EncodedBlob, WriteError> {
+    let (reader, budget) = (
+        Reader::new(context.client.clone()),
+        context.retrieval_budget.lock().clone(),
+    );
+    let bytes = retrieve_blob(reader, budget, blob_id, certificate).await?;
+    context.encode_blob(bytes).await
 }
 
 /// A block in this process, which may be that of a header that a takeover must finish.

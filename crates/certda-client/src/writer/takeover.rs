@@ -1,5 +1,7 @@
 //! The requests of a takeover: the promises of a new round, the blobs of its candidates, and its mark.
 
+mod candidate_blob;
+
 use super::announcement::create_storage_exchange;
 use super::chain::{Event, MarkPlan};
 use super::context::Context;
@@ -10,11 +12,12 @@ use super::legacy_log::read_pending_blocks;
 use super::observations::compute_grace_period;
 use super::retrieval::BlobOffer;
 use crate::ReadError;
+use candidate_blob::wait_for_fragments;
 use certda_core::{
     Certificate, Mark, Promises, Request, Response, StateHeader, Successor, Verified, WriterRound,
 };
 use certda_net::JobClass;
-use futures::FutureExt;
+use futures::future::{FutureExt, OptionFuture};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tokio::sync::mpsc::Sender;
@@ -150,13 +153,32 @@ pub(super) async fn store_candidate(
     promise_count: usize,
     events: Sender<Event>,
 ) -> Result<Event, Interruption> {
+    let (thresholds, mut reported) = (context.thresholds(), BTreeSet::new());
+    let mut report_absent = |validators: BTreeSet<_>| {
+        let is_new =
+            validators.len() >= thresholds.loss_threshold() && !validators.is_subset(&reported);
+        let sent = is_new.then(|| {
+            reported.clone_from(&validators);
+            events.send(Event::BlobAbsent {
+                header,
+                validators,
+                promise_count,
+            })
+        });
+        OptionFuture::from(sent).map(drop)
+    };
     let blob = match needs_offer {
         true => Some(context.offers.wait_for_blob(&header).await),
         false => context.offers.find_blob(&header).await,
     };
-    let fragments = blob.map_or(Fragments::OfHeader(header), Fragments::OnRequest);
+    let fragments = match blob {
+        Some(blob) => Fragments::OnRequest(blob),
+        None if context.client.network.has_expiry() => {
+            wait_for_fragments(context, header, &mut report_absent).await?
+        }
+        None => Fragments::OfHeader(header),
+    };
     let mut exchange = create_storage_exchange(context, &header, fragments);
-    let (thresholds, mut reported) = (context.thresholds(), BTreeSet::new());
     while exchange.collector().accepted_count() < thresholds.quorum() {
         let validators: BTreeSet<_> =
             match exchange.receive_responses(thresholds.quorum(), None).await {
@@ -170,15 +192,7 @@ pub(super) async fn store_candidate(
                     .collect(),
                 Err(interruption) => return Err(interruption),
             };
-        if validators.len() >= thresholds.loss_threshold() && !validators.is_subset(&reported) {
-            reported = validators.clone();
-            let event = Event::BlobAbsent {
-                header,
-                validators,
-                promise_count,
-            };
-            let _ = events.send(event).await;
-        }
+        report_absent(validators).await;
     }
     let timestamp = exchange.timestamp();
     Ok(Event::CandidateStored { header, timestamp })

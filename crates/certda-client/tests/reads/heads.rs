@@ -241,6 +241,9 @@ async fn a_lock_is_expired_only_once_a_quorum_denies_its_blob() {
     network.lock_chain(0..4, &other_key, 1);
     network.update_validators(0..2, |validator| validator.fragments.clear());
     assert_matches!(reader.get_head(app_id).await, Err(ReadError::Pending));
+    network.update_all(|validator| validator.has_expired_promises = true);
+    let result = reader.get_head(app_id).await;
+    assert_matches!(result, Err(ReadError::Expired { .. }));
     network.update_all(|validator| validator.fragments.clear());
     for result in [
         reader.get_head(app_id).await,

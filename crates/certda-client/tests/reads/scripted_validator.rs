@@ -60,6 +60,8 @@ pub struct ScriptedValidator {
     pub usage: BTreeMap<AppId, AppUsage>,
     pub last_expired: Option<Certificate>,
     pub has_unresolved_vote: bool,
+    /// It keeps its fragments only for their locks.
+    pub has_expired_promises: bool,
     pub apps_per_page: Option<usize>,
     pub clock_offset_ms: i64,
     /// Its clock at the latest request.
@@ -361,6 +363,14 @@ impl ScriptedValidator {
                     1
                 },
             },
+            Request::GetPromises { blob_ids } => {
+                let promised = match self.has_expired_promises {
+                    true => Timestamp(0),
+                    false => self.time,
+                };
+                let get_promise = |blob_id| self.fragments.get(blob_id).map(|_| promised);
+                Response::Promises(take_page(blob_ids.0.iter().map(get_promise)))
+            }
             Request::GetAmendments { .. } => Response::Amendments(List(Vec::new())),
             Request::WatchHeads(query) => {
                 let (app_ids, cursor, has_more) = self.changes.select_changes(0, query);

@@ -12,6 +12,8 @@ pub(crate) struct AppTable {
     active: BTreeMap<AppId, Box<AppState>>,
     /// Each entry has been decoded before.
     idle: BTreeMap<AppId, Box<[u8]>>,
+    /// The idle apps with a lock or an intent.
+    unfinished: BTreeSet<AppId>,
     /// The active apps that have changed since the last checkpoint.
     changed: BTreeSet<AppId>,
 }
@@ -20,14 +22,26 @@ fn decode_idle(entry: &[u8]) -> AppState {
     (decode_app(entry).expect("an idle entry has been decoded before")).1
 }
 
+fn has_unfinished_header(state: &AppState) -> bool {
+    !state.locks.is_empty() || !state.intents.accepted.is_empty()
+}
+
 impl AppTable {
     pub fn count_apps(&self) -> usize {
         self.active.len() + self.idle.len()
     }
 
-    /// `entry` is from the checkpoint, and decodes.
-    pub fn insert_idle(&mut self, app_id: AppId, entry: &[u8]) {
+    /// `entry` is from the checkpoint, and decodes to `state`.
+    pub fn insert_idle(&mut self, app_id: AppId, entry: &[u8], state: &AppState) {
         self.idle.insert(app_id, entry.into());
+        (self.unfinished).extend(has_unfinished_header(state).then_some(app_id));
+    }
+
+    /// The states with a lock or an intent.
+    pub fn list_unfinished_states(&self) -> impl Iterator<Item = Cow<'_, AppState>> {
+        let active = (self.active.values()).filter(|state| has_unfinished_header(state));
+        let idle = (self.unfinished.iter()).filter_map(|app_id| self.get_state(*app_id));
+        active.map(|state| Cow::Borrowed(&**state)).chain(idle)
     }
 
     pub fn get_state(&self, app_id: AppId) -> Option<Cow<'_, AppState>> {
@@ -60,6 +74,7 @@ impl AppTable {
 
     fn activate_app(&mut self, app_id: AppId) {
         if let Some(entry) = self.idle.remove(&app_id) {
+            self.unfinished.remove(&app_id);
             self.active.insert(app_id, Box::new(decode_idle(&entry)));
         }
     }
@@ -75,6 +90,7 @@ impl AppTable {
             }
             let is_exact = decode_app(&entry).is_ok_and(|(_, decoded)| decoded == **state);
             self.idle.extend(is_exact.then(|| (*app_id, entry.into())));
+            (self.unfinished).extend((is_exact && has_unfinished_header(state)).then_some(*app_id));
             !is_exact
         });
     }

@@ -161,7 +161,9 @@ impl Index {
     ) -> io::Result<Option<Timestamp>> {
         let entry = self.load_blob(blob_id)?;
         let is_here = entry.get_location() == Some(location);
-        Ok((entry.promised).filter(|promised| is_here && !self.is_deletable(*promised)))
+        let is_kept = self.kept_fragments.contains_blob(blob_id);
+        Ok((entry.promised)
+            .filter(|promised| is_here && (is_kept || !self.is_deletable(*promised))))
     }
 
     pub fn get_blob_status(&self, blob_id: BlobId) -> io::Result<BlobStatus> {

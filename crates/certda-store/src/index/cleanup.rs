@@ -5,7 +5,8 @@
 
 use super::overlay::{PAGE_LENGTH, compute_successor, decode_value};
 use super::{Index, StateEntry, blobs::BlobEntry, keys};
-use crate::log::{SegmentId, segment::SegmentInfo};
+use crate::log::SegmentId;
+use crate::log::segment::{SEGMENT_HEADER_BYTES, SegmentInfo};
 use crate::retention::Retention;
 use certda_core::{BlobId, RetentionSchedule, Timestamp};
 use std::{io, time::Duration};
@@ -159,31 +160,40 @@ impl Index {
         closed.map(|(segment_id, segment)| (*segment_id, segment))
     }
 
-    /// The closed segments that are empty or expired.
+    /// The closed segments that are empty or expired, and hold no fragment of an unfinished header.
     pub fn list_droppable_segments(&self) -> Vec<SegmentId> {
         self.list_closed_segments()
             .filter(|(_, segment)| segment.is_empty() || self.is_deletable(segment.latest_promise))
+            .filter(|(segment_id, _)| self.kept_fragments.get_segment_bytes(*segment_id) == 0)
             .map(|(segment_id, _)| segment_id)
             .collect()
     }
 
-    /// A closed segment whose expired records wait for much later ones. One without repaired records
-    /// never qualifies, since its timestamps are within `max_segment_age` of each other. The rest of it is
-    /// at most `max_copy_bytes`.
+    /// A closed segment whose expired records wait for much later ones, or for an unfinished header. Later
+    /// ones need repaired records, since other timestamps are within `max_segment_age` of each other. The
+    /// rest of it is at most `max_copy_bytes`.
     pub fn find_mixed_segment(&self, max_copy_bytes: u64) -> Option<SegmentId> {
         // A provisional horizon may be taken back during the relocation.
         let retention = (self.retention).filter(|_| !self.progress.clock.is_provisional())?;
-        let is_mixed = |segment: &SegmentInfo| {
+        let is_mixed = |segment_id, segment: &SegmentInfo| {
             let slots = segment.bytes_by_slot.iter();
             let expired = slots.take_while(|(slot, _)| self.is_deletable(**slot));
             let expired_bytes: u64 = expired.map(|(_, bytes)| u64::from(*bytes)).sum();
+            let kept_bytes = self.kept_fragments.get_segment_bytes(segment_id);
+            let is_held = kept_bytes > 0 && self.is_deletable(segment.latest_promise);
+            let expired_bytes = match is_held {
+                true => u64::from(segment.length.saturating_sub(SEGMENT_HEADER_BYTES)),
+                false => expired_bytes,
+            };
+            let expired_bytes = expired_bytes.saturating_sub(kept_bytes);
             self.can_release_segment(segment)
-                && segment.latest_promise > self.progress.horizon + retention.max_segment_age
+                && (is_held
+                    || segment.latest_promise > self.progress.horizon + retention.max_segment_age)
                 && expired_bytes * EXPIRED_SHARE_DIVISOR >= segment.length.into()
                 && u64::from(segment.length).saturating_sub(expired_bytes) <= max_copy_bytes
         };
-        let (segment_id, _) =
-            (self.list_closed_segments()).find(|(_, segment)| is_mixed(segment))?;
+        let (segment_id, _) = (self.list_closed_segments())
+            .find(|(segment_id, segment)| is_mixed(*segment_id, segment))?;
         Some(segment_id)
     }
 
@@ -194,7 +204,7 @@ impl Index {
 
     /// Makes a segment droppable whose live records all have committed copies. If the horizon
     /// decreases first, the other records keep it.
-    pub fn release_segment(&mut self, segment_id: SegmentId) {
+    pub fn release_segment(&mut self, segment_id: SegmentId) -> io::Result<()> {
         let slack = self
             .retention
             .map_or(Duration::ZERO, |retention| retention.promise_slack);
@@ -202,11 +212,13 @@ impl Index {
         self.update_segment(segment_id, |segment| {
             segment.latest_promise = latest_deletable
         });
+        self.refresh_kept_fragments()
     }
 
     /// Forgets the droppable segments, and adds them to `dropped`. Their files may be removed after the
     /// next checkpoint.
     pub fn drop_segments(&mut self, dropped: &mut Vec<SegmentId>) -> io::Result<()> {
+        self.refresh_kept_fragments()?;
         for segment_id in self.list_droppable_segments() {
             self.expire_segment_heads(segment_id)?;
             self.segments.remove(&segment_id);

@@ -15,6 +15,7 @@ pub(crate) mod overlay;
 mod state_floors;
 mod summaries;
 mod torn_votes;
+mod unfinished_blobs;
 mod usage;
 mod version_1;
 
@@ -34,6 +35,7 @@ use moved_segments::MovedSegment;
 use overlay::{Overlay, decode_value};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem, ops::Range, sync::Arc};
+use unfinished_blobs::KeptFragments;
 use usage::UsageCounters;
 
 /// Each takes about 200 bytes of memory.
@@ -76,6 +78,7 @@ pub(crate) struct Index {
     pub log_id: Option<u64>,
     pub apps: AppTable,
     pub usage: UsageCounters,
+    kept_fragments: KeptFragments,
     /// The checkpoint that `load` read covers every segment below this.
     pub loaded_segment_id: SegmentId,
     /// The format version of that checkpoint, or 1 if there is none.
@@ -123,6 +126,7 @@ impl Index {
             log_id: None,
             apps: AppTable::default(),
             usage: UsageCounters::default(),
+            kept_fragments: KeptFragments::default(),
             loaded_segment_id: 0,
             loaded_version: 1,
             damage_count: 0,
@@ -164,9 +168,9 @@ impl Index {
         index
             .tables
             .visit_range(&[keys::APPS], &[keys::APPS + 1], |key, value| {
-                let (app_id, _) = apps::decode_app(value)?;
+                let (app_id, state) = apps::decode_app(value)?;
                 if keys::decode_id(key)? == app_id.0 {
-                    index.apps.insert_idle(app_id, value);
+                    index.apps.insert_idle(app_id, value, &state);
                     if is_version_1 {
                         index.apps.change_state(app_id);
                     }

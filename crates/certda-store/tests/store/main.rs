@@ -29,6 +29,7 @@ mod stalled_directories;
 mod stored_formats;
 mod torn_votes;
 mod uncertified;
+mod unfinished_blobs;
 mod unresolved_votes;
 mod verification;
 mod version_2;

@@ -24,7 +24,7 @@ fn create_fixture() -> (Fixture, MemoryDisk, Vec<Block>) {
 }
 
 /// Returns the number of records copied.
-fn relocate_records(store: &Store) -> usize {
+pub fn relocate_records(store: &Store) -> usize {
     let steps = std::iter::from_fn(|| store.prepare_relocation().unwrap());
     let commit_step = |records: Vec<Record>| {
         commit_records(store, &records);

@@ -336,6 +336,9 @@ fn stored_data_expires_on_schedule_after_an_upgrade() {
     check_store(store, &content.chains, &content.list_intact_records());
 
     maintain_after(3 * RETENTION);
+    // The fragments of locked headers are kept, and leave the expired segments first.
+    crate::relocation::relocate_records(store);
+    maintain_after(3 * RETENTION);
     assert_eq!(list_keys(store), []);
     for chain in &content.chains {
         assert_eq!(read_fragment(store, &chain[0]), None);

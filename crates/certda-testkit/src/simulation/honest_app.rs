@@ -304,7 +304,10 @@ impl HonestApp {
             lowered.is_some_and(|own| own < scenario.thresholds.quorum() + silent_count)
         };
         may_be_undecided(0)
-            || (self.world.has_expired_blob(header) && !self.is_droppable(header).await)
+            || (self.world.has_expired_blob(header)
+                && list_holders(&self.world, header.blob_id).await.len()
+                    < scenario.thresholds.data_fragment_count()
+                && !self.is_droppable(header).await)
             || (lowered.is_some() && may_be_undecided(self.count_adopters(header).await))
     }
 

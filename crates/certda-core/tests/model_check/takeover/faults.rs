@@ -3,7 +3,7 @@
 use super::state::{get_blob_bit, list_index_sets, list_indexes};
 use super::*;
 use crate::fixtures::list_peer_sets;
-use certda_core::LockKind;
+use certda_core::{Lock, LockKind};
 
 impl Takeovers {
     fn merge_answer(&mut self, id: StateId, answer: StateId, kind: LockKind) -> StateId {
@@ -54,7 +54,7 @@ impl Takeovers {
     /// Completion and repair restore the fragments of the blobs that `k` peers hold.
     fn list_wipes(&mut self, state: &State, index: usize, steps: &mut Steps) {
         let (scenario, mut empty) = (self.scenario, state.nodes[index]);
-        (empty.state, empty.fragments) = (StateId::default(), 0);
+        (empty.state, empty.fragments, empty.kept_fragments) = (StateId::default(), 0, 0);
         if scenario.mutation != Some(Mutation::AnswerExpiry) {
             empty.answers.fill(0);
         }
@@ -161,6 +161,21 @@ impl Takeovers {
         }
     }
 
+    /// The bits of the blobs that a binding lock or an intent of `node` names.
+    pub(super) fn list_unfinished_blobs(&self, node: &Node) -> u16 {
+        let state = self.table.get_state(node.state);
+        let locks = state.locks.iter().filter(|lock| lock.is_binding());
+        let intents = (state.intents.accepted.iter())
+            .filter(|intent| intent.get_first_cancelled_sequence().is_none());
+        (locks
+            .map(Lock::header)
+            .chain(intents.map(|intent| &intent.header)))
+        .filter(|_| self.scenario.mutation != Some(Mutation::KeptFragments))
+        .fold(0, |bits, header| {
+            bits | get_blob_bit(Path::from_header(header))
+        })
+    }
+
     /// One blob or all of them expire. A retention is longer than any message stays valid.
     fn list_expiries(&mut self, state: &State, steps: &mut Steps) {
         let blob_bits = self.list_blobs(state).into_iter().map(get_blob_bit);
@@ -175,7 +190,9 @@ impl Takeovers {
         for (bits, keepers) in blob_bits.chain([u16::MAX]).flat_map(list_keepers) {
             let mut next = state.clone();
             for index in list_indexes(!keepers).take_while(|index| *index < state.nodes.len()) {
-                next.nodes[index].fragments &= !bits;
+                let node = &mut next.nodes[index];
+                node.kept_fragments |= node.fragments & bits & self.list_unfinished_blobs(node);
+                node.fragments &= !bits;
             }
             if next == *state {
                 continue;

@@ -37,15 +37,3 @@ fn known_issue_a_hidden_replacement_and_a_wipe_split_the_locks() {
         ..create_upgrade(REPLACEMENT, FOUR)
     });
 }
-
-/// A fragment outlasts its expired blob, and a silent validator may have the second.
-#[test]
-#[should_panic(expected = "violated: a new writer needs neither")]
-fn known_issue_the_last_fragments_of_a_blob_block_a_takeover_beside_a_silent_validator() {
-    check_scenario(Scenario {
-        expiry_count: 1,
-        has_leftover_fragments: true,
-        posts_states: true,
-        ..FOUR
-    });
-}

@@ -91,6 +91,8 @@ enum Mutation {
     UpgradeTime,
     /// The thief of a replaced key does not wait for the next key's mark.
     EarlyThief,
+    /// The fragments of a locked header expire like any others.
+    KeptFragments,
 }
 
 #[derive(Clone, Copy)]

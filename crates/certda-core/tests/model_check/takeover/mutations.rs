@@ -106,6 +106,16 @@ fn a_lost_header_needs_the_replacement_domain() {
 }
 
 #[test]
+#[should_panic(expected = "violated: a new writer needs neither")]
+fn a_locked_header_needs_its_expired_fragments() {
+    check_scenario(Scenario {
+        mutation: Some(Mutation::KeptFragments),
+        expiry_count: 1,
+        ..FOUR
+    });
+}
+
+#[test]
 #[should_panic(expected = "violated: no earlier block takes a sequence")]
 fn an_upgraded_network_needs_its_upgrade_time() {
     check_scenario(Scenario {

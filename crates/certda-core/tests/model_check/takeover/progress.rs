@@ -62,15 +62,17 @@ impl Takeovers {
             }
         }
         for (&path, upload) in &writer.uploads {
-            let is_retrievable =
-                self.count_holders(nodes, path) >= self.thresholds.data_fragment_count();
+            let is_retrievable = self.is_retrievable(nodes, path);
             if app.has_earlier_blocks || (is_retrievable && !upload.needs_offer) {
                 nodes
                     .iter_mut()
                     .for_each(|node| node.fragments |= get_blob_bit(path));
                 return Some(WriterInput::CandidateStored(path, false));
             }
-            let lacking = (0..nodes.len()).filter(|index| !self.has_fragment(&nodes[*index], path));
+            // The writer renews no fragment of a blob that it cannot retrieve, so those expire in time.
+            let lacking = (0..nodes.len()).filter(|index| {
+                self.scenario.has_leftover_fragments || !self.has_fragment(&nodes[*index], path)
+            });
             let absent: IndexSet = lacking.map(|index| 1 << index).sum();
             if !upload.needs_offer && absent != upload.absent {
                 return Some(WriterInput::BlobAbsent(path, absent));
@@ -124,9 +126,12 @@ impl Takeovers {
             let locks = self.table.get_state(node.state).locks.iter();
             locks.filter(|lock| lock.is_binding())
         };
+        // A quorum has the intent and the fragment of a block that was posted in one call.
+        let can_be_lost = self.scenario.posts_states
+            || self.scenario.wipe_count > 0
+            || matches!(self.scenario.start, Start::Upgrade(_));
         let is_lost = |lock: &Lock| {
-            let holder_count = self.count_holders(nodes, Path::from_header(lock.header()));
-            holder_count < self.thresholds.data_fragment_count()
+            can_be_lost && !self.is_retrievable(nodes, Path::from_header(lock.header()))
         };
         let is_unlocked = |node: &&Node| list_binding_locks(node).next().is_none();
         self.scenario.has_replacements()
@@ -198,6 +203,7 @@ impl Takeovers {
         let forget_writers = |node: &Node| Node {
             state: node.state,
             fragments: node.fragments,
+            kept_fragments: node.kept_fragments,
             ..Node::default()
         };
         let nodes = Vec::from_iter(state.nodes.iter().map(forget_writers));

@@ -185,6 +185,17 @@ fn five_validators_that_all_answer_finish_or_drop_every_header() {
     });
 }
 
+/// A fragment outlasts its expired blob, and a silent validator may have the second.
+#[test]
+fn the_last_fragments_of_a_blob_block_no_takeover_beside_a_silent_validator() {
+    check_scenario(Scenario {
+        expiry_count: 1,
+        has_leftover_fragments: true,
+        posts_states: true,
+        ..FOUR
+    });
+}
+
 /// The liar can withhold its vote from the replacement.
 #[test]
 fn a_lost_blob_beside_a_liar() {

@@ -16,6 +16,8 @@ pub struct Node {
     pub state: StateId,
     /// See [`get_blob_bit`].
     pub fragments: u16,
+    /// Those that have expired, and that a lock or an intent has kept. Only a writer uses them.
+    pub kept_fragments: u16,
     /// For each writer, the requests for which it counts this node's answer.
     pub answers: [u16; MAX_WRITER_COUNT],
     /// For each writer, the node's `ValidatorIndex` until the takeover ends. It is chosen anew for

@@ -104,6 +104,14 @@ impl Takeovers {
             .count()
     }
 
+    /// Whether `k` of `nodes` deliver a fragment to a writer, expired or not.
+    pub(super) fn is_retrievable(&self, nodes: &[Node], path: Path) -> bool {
+        let is_holder = |node: &&Node| {
+            self.has_fragment(node, path) || node.kept_fragments & get_blob_bit(path) != 0
+        };
+        nodes.iter().filter(is_holder).count() >= self.thresholds.data_fragment_count()
+    }
+
     /// The results of the fewest uploads that complete a quorum of holders.
     pub(super) fn list_stored_states(&self, state: &State, path: Path) -> Vec<State> {
         let missing_count = match self.scenario.tracks_fragments() {
@@ -122,7 +130,8 @@ impl Takeovers {
             .collect()
     }
 
-    /// As `store_candidate`. The app may supply any block, so the upload can always succeed.
+    /// As `store_candidate`. The app may supply any block, so the upload can always succeed. A retrieval
+    /// may be slow, so an expired fragment can always count as absent.
     fn list_uploads(
         &mut self,
         state: &State,
@@ -131,9 +140,7 @@ impl Takeovers {
         steps: &mut Steps,
     ) {
         for (&path, upload) in &writer.uploads {
-            let holder_count = self.count_holders(&state.nodes, path);
-            let is_lost =
-                state.expiry_count > 0 && holder_count < self.thresholds.data_fragment_count();
+            let is_lost = state.expiry_count > 0 && !self.is_retrievable(&state.nodes, path);
             for next in self.list_stored_states(state, path) {
                 let input = WriterInput::CandidateStored(path, upload.needs_offer || is_lost);
                 steps.push(self.create_writer_step(next, writer_index, input));
@@ -329,6 +336,13 @@ impl Takeovers {
                     .map(get_blob_bit))
                 .sum(),
             };
+        }
+        for node in state
+            .nodes
+            .iter_mut()
+            .filter(|node| node.kept_fragments != 0)
+        {
+            node.kept_fragments &= self.list_unfinished_blobs(node) & !node.fragments;
         }
         state.nodes.sort_unstable();
     }

@@ -61,7 +61,7 @@ async fn restart_with_version_1_lock(world: &World, header: SignedHeader) {
 }
 
 /// The lost header is at sequence 1.
-async fn assert_lost_header_is_finished(app: &FailoverApp) {
+pub(super) async fn assert_lost_header_is_finished(app: &FailoverApp) {
     assert_eq!(app.continue_chain(app.add_host()).await.unwrap(), 2);
     finish_test(&app.world);
 }
@@ -163,24 +163,7 @@ async fn a_chain_continues_after_a_failover_with_a_silent_validator() {
     assert_lost_header_is_finished(&app).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_chain_waits_for_the_expired_block_of_a_locked_header() {
-    let (world, app) = start_app(4, &[], RETENTION).await;
-    app.interrupt_post(app.primary, OneCall, &[0, 1]).await;
-    world.block_links(&[0, 1], &[2, 3], EXPIRY_DURATION);
-    sleep(EXPIRY_DURATION).await;
-    let result = app.continue_chain(app.add_host()).await;
-    let Err(WriteError::PendingUnrecoverable { header, .. }) = result else {
-        panic!("expected PendingUnrecoverable, found {result:?}");
-    };
-    let (process, writer) = app.start_writer(app.add_host(), |_, _| true);
-    let post = writer.post_block(create_block(header.state_root), header.state_root, Some(1));
-    assert_eq!(post.await.unwrap().subject.state_header(), Some(&*header));
-    process.kill();
-    assert_lost_header_is_finished(&app).await;
-}
-
-/// Validator 0 has locked the header whose blob expires, so its replacement needs the vote of the liar.
+/// Validator 0 has locked a header whose blob no other has, so its replacement needs the vote of the liar.
 #[tokio::test(start_paused = true)]
 async fn a_chain_waits_while_a_liar_withholds_its_vote_from_a_replacement() {
     for behavior in [
@@ -188,7 +171,7 @@ async fn a_chain_waits_while_a_liar_withholds_its_vote_from_a_replacement() {
         ValidatorBehavior::StaleHeads,
     ] {
         let (world, app) = start_app(4, &[(3, behavior)], RETENTION).await;
-        app.interrupt_post(app.primary, OneCall, &[0]).await;
+        sign_next_header(&app, &[0]).await;
         world.block_links(&[0, 1, 2, 3], &[0, 1, 2, 3], EXPIRY_DURATION);
         sleep(EXPIRY_DURATION).await;
         let result = app.continue_chain(app.add_host()).await;
@@ -200,12 +183,13 @@ async fn a_chain_waits_while_a_liar_withholds_its_vote_from_a_replacement() {
     }
 }
 
-/// The header reaches nobody. Two validators keep its blob 200 s longer than the other three.
+/// The header reaches nobody, and its intent two validators, which keep its blob longer than the other three.
 #[tokio::test(start_paused = true)]
 async fn a_chain_continues_beside_the_last_fragments_of_an_expired_intent() {
     let (world, app) = start_app(5, &[], RETENTION).await;
-    let (process, writer) = app.start_writer(app.primary, |_, request| {
+    let (process, writer) = app.start_writer(app.primary, |validator, request| {
         find_proposed_header(request).is_none()
+            && (validator.0 < 2 || !matches!(request, Request::ConfirmIntent(_)))
     });
     let state_root = StateRoot([1; 32]);
     post_state(&writer, TwoCalls, state_root).await.unwrap_err();

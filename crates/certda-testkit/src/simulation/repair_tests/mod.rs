@@ -25,6 +25,7 @@ mod intents;
 mod invalid_uploads;
 mod lapsed_blobs;
 mod late_completions;
+mod long_outages;
 mod lost_fragments;
 mod old_certificates;
 mod outage_charges;
