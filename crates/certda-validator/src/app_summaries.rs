@@ -105,7 +105,7 @@ impl Validator {
 
     /// Under load a peer is always a few writes ahead, whose certificates the apps send to this validator
     /// too. Returns the apps whose `summaries` are still not covered after the grace period for those.
-    async fn wait_for_coverage(
+    pub(crate) async fn wait_for_coverage(
         &self,
         mut summaries: Vec<(AppId, AppSummary)>,
         merged_states: &MergedStates,

@@ -205,8 +205,13 @@ impl Validator {
                         verified.push(certificate);
                         replies.extend(reply);
                     }
-                    // No old certificate is taken from an app (H8). A true one arrives from the peers.
-                    Err(_) => drop(reply.map(|reply| reply.send(Err(Refusal::CatchingUp)))),
+                    // No old certificate is taken from an app (H8), so the peers must supply a true head.
+                    Err(old) => {
+                        if (self.log.lock_app(account.app_id)).is_new_head(old.certificate()) {
+                            self.request_app_sync(account.app_id);
+                        }
+                        let _ = reply.map(|reply| reply.send(Err(Refusal::CatchingUp)));
+                    }
                 },
                 Err(error) => {
                     self.metrics.invalid_certificates.inc();

@@ -6,10 +6,7 @@
 //! can make an intent that can be neither omitted nor completed.
 
 use crate::validator::Validator;
-use certda_core::{
-    AppId, AppState, CatchUp, Intent, LockKind, Locks, Record, Refusal, Request, Response,
-    RoundPromise,
-};
+use certda_core::{AppId, CatchUp, Intent, Locks, Record, Refusal, Response, RoundPromise};
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use std::sync::Arc;
 use std::time::Duration;
@@ -148,26 +145,17 @@ impl Validator {
         let thresholds = self.network.thresholds();
         let get_threshold = |intent: &Intent| intent.compute_drop_threshold(thresholds);
         let mut remaining_counts = Vec::from_iter(intents.iter().map(get_threshold));
-        let request = Request::GetIntents { app_id };
-        let mut responses: FuturesUnordered<_> = (self.shuffle_peers().into_iter())
-            .map(|peer| self.call_peer(peer, &request))
+        let mut reports: FuturesUnordered<_> = (self.shuffle_peers().into_iter())
+            .map(|peer| self.fetch_peer_intents(peer, app_id))
             .collect();
         while remaining_counts.iter().any(|count| *count > Some(0))
-            && let Some(response) = responses.next().await
+            && let Some(report) = reports.next().await
         {
-            let Ok(Response::RoundPromise(report)) = response else {
-                continue;
-            };
-            let state = AppState {
-                head: report.head,
-                intents: report.intents,
-                ..AppState::EMPTY
-            };
-            let reported = [(app_id, state)];
-            let uncounted = self.merge_apps(&reported, LockKind::Restart).await;
-            if uncounted.is_ok_and(|app_ids| app_ids.is_empty()) {
+            if let Some(report) = report
+                && self.merge_peer_intents(&report).await
+            {
                 for (intent, count) in intents.iter().zip(&mut remaining_counts) {
-                    let is_absent = !reported[0].1.intents.contains_intent(intent);
+                    let is_absent = !report.1.intents.contains_intent(intent);
                     *count = count.map(|count| count.saturating_sub(is_absent.into()));
                 }
             }

@@ -10,6 +10,7 @@ mod answers;
 mod app_keys;
 mod app_states;
 mod app_summaries;
+mod app_sync;
 mod app_usage;
 mod attestations;
 mod batch_interval;

@@ -1,6 +1,7 @@
 //! The state that all parts of a validator share, and its start.
 
 use crate::admission::Admission;
+use crate::app_sync::OutdatedApps;
 use crate::catch_up::CatchUpStatus;
 use crate::certificates::CertificateQueue;
 use crate::completion::CompletionState;
@@ -91,6 +92,7 @@ pub struct Validator {
     pub(crate) epochs: Epochs,
     pub(crate) admission: Admission,
     pub(crate) certificates: CertificateQueue,
+    pub(crate) outdated_apps: OutdatedApps,
     pub(crate) subscriptions: Subscriptions,
     pub(crate) catch_up: watch::Sender<CatchUpStatus>,
     pub(crate) upgrade_time: UpgradeTime,
@@ -183,6 +185,7 @@ impl Validator {
             log: Log::new(store.clone(), opened.apps),
             admission: Admission::new(&network, &limits),
             certificates: CertificateQueue::default(),
+            outdated_apps: OutdatedApps::default(),
             subscriptions: Subscriptions::default(),
             catch_up: watch::Sender::new(CatchUpStatus::new(lock_loss.is_some())),
             upgrade_time: UpgradeTime::new(
@@ -217,6 +220,8 @@ impl Validator {
         environment.spawn(validator.clone().run_lapsed_blob_checks());
         environment.spawn(validator.clone().run_intent_omission());
         environment.spawn(validator.clone().run_lock_omission());
+        environment.spawn(validator.clone().run_app_sync());
+        environment.spawn(validator.clone().run_head_comparisons());
         environment.spawn(validator.clone().run_background_verification());
         environment.spawn(validator.clone().run_completion());
         environment.spawn(validator.clone().run_maintenance());

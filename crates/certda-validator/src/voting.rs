@@ -243,7 +243,13 @@ impl Validator {
                 // Read under the guard, so that no catch-up answer falls between the check and the lock.
                 let (parameters, now) = (self.network.parameters(), self.environment.now());
                 let upgraded_at = self.upgrade_time.get_timestamp();
-                (state.handle_proposal(proposal, timestamp, upgraded_at, parameters, now)?).record
+                let decision =
+                    state.handle_proposal(proposal, timestamp, upgraded_at, parameters, now);
+                if matches!(decision, Err(Refusal::Replaced)) {
+                    // A later writer may have dropped that intent, and no proposal carries its mark.
+                    self.request_app_sync(proposal.header().app_id);
+                }
+                decision?.record
             }
         });
         if let (VerifiedBody::State(proposal), Some(head)) = (body, &state.head) {

@@ -132,15 +132,10 @@ async fn a_full_disk_learns_a_head_from_its_reserve() {
     assert_eq!(post_beside_full_disk(true).await, Ok(()));
 }
 
-/// Comparisons carry only unexpired certificates, and a running validator repeats no catch-up.
+/// An inventory has only unexpired certificates, so the heads are compared too.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a validator keeps an outdated head")]
-async fn known_issue_a_validator_learns_a_head_that_expired_while_its_disk_was_full() {
-    let result = post_beside_full_disk(false).await;
-    assert!(
-        result.is_ok(),
-        "known issue: a validator keeps an outdated head: {result:?}"
-    );
+async fn a_validator_learns_a_head_that_expired_while_its_disk_was_full() {
+    post_beside_full_disk(false).await.unwrap();
 }
 
 /// Returns whether the validators converge once the block has expired and the disk has space.
@@ -158,9 +153,6 @@ async fn post_beside_full_disk(has_reserve: bool) -> Result<(), String> {
     disk.set_capacity(None);
     sleep(Duration::from_secs(300)).await;
     let result = check_convergence(&world).await;
-    // A restart ends it.
-    restart_target(&world);
-    wait_for_success(60, async || check_convergence(&world).await).await;
     finish_test(&world);
     result.map(drop)
 }

@@ -27,6 +27,7 @@ mod lapsed_blobs;
 mod late_completions;
 mod long_outages;
 mod lost_fragments;
+mod missed_messages;
 mod old_certificates;
 mod outage_charges;
 mod overload;
