@@ -599,7 +599,7 @@ fn create_timeout_error(context: &Context, chain: &Chain) -> WriteError {
         Some(header) => WriteError::PendingUnrecoverable {
             header: Box::new(*header),
             cause: ReadError::Unavailable {
-                cause: error.map_or("some validators have locked it".to_owned(), |own| {
+                cause: error.map_or("too few validators deliver it".to_owned(), |own| {
                     own.to_string()
                 }),
             },
