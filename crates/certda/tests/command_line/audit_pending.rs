@@ -3,6 +3,7 @@
 use crate::audit::{post_blocks, run_lines};
 use crate::forced_recovery::call_validator;
 use crate::harness::{Workspace, assert_exit_code, wait_until};
+use crate::head_liar::start_head_liar;
 use certda_client::{KeyRole, read_key_file, read_network_file};
 use certda_core::*;
 use certda_net::get_system_environment;
@@ -90,6 +91,36 @@ fn a_pending_invalid_block_is_challenged_once_a_descendant_is_certified() {
 
     workspace.write_file("evidence/damaged.header", "{");
     workspace.assert_failure(print_calldata, 5, "damaged.header");
+}
+
+#[test]
+fn a_pending_block_is_read_although_one_validator_shows_a_later_head() {
+    let workspace = Workspace::with_localnet("--apps 1 --vote-window 10m");
+    let [invalid, _] = hide_invalid_block(&workspace);
+    let check = format!(
+        "audit check-pending --app-id {} --output-dir",
+        invalid.app_id
+    );
+    wait_until(|| {
+        workspace
+            .run_command(&format!("{check} first"))
+            .status
+            .code()
+            == Some(5)
+    });
+    // Without validator 2, every quorum has the liar's answer, and no further proof is certified.
+    for validator in [0, 1].map(ValidatorIndex) {
+        let blob_id = invalid.blob_id;
+        let report = |_: &_, _: &_| Request::ReportInvalidEncoding { blob_id };
+        wait_until(|| {
+            let response = call_validator(&workspace, validator, report);
+            matches!(response, Ok(Response::Certificates(list)) if !list.0.is_empty())
+        });
+    }
+    workspace.run_json("localnet kill --dir net 2");
+    let _liar = start_head_liar(&workspace, "successor");
+    let summary = &run_lines(&workspace, &format!("{check} second"), 5)[0];
+    assert_eq!(summary["is_challenge_ready"], true);
 }
 
 #[test]

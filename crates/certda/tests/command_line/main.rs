@@ -18,6 +18,7 @@ mod epochs;
 mod faults;
 mod forced_recovery;
 mod harness;
+mod head_liar;
 mod heads;
 mod health;
 mod localnet;

@@ -53,8 +53,9 @@ pub async fn run_check_pending(
     let mut evidence = PendingEvidence::read_directory(directory, &network)?;
 
     let submitted_header = submitted.as_ref().map(|(_, header)| *header);
-    let mut pending = BTreeSet::from_iter(headers.iter().copied().chain(submitted_header));
-    pending.retain(|header| header.sequence >= view.next_sequence());
+    // The head excuses no listed header: it may be the claim of one validator that tells no peer.
+    let mut pending = BTreeSet::from_iter(headers.iter().copied());
+    pending.extend(submitted_header.filter(|header| header.sequence >= view.next_sequence()));
     let mut blob_ids = BTreeSet::from_iter(pending.iter().map(|header| header.blob_id));
     blob_ids.extend(evidence.invalid_encodings.keys());
     let mut errors = check_blobs(&reader, &mut evidence, directory, blob_ids).await?;
