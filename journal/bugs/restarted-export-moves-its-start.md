@@ -9,6 +9,9 @@
 **Fix.** A later run can only lower the start, however it selects the apps. Before its first read, a run stores the time of `--since` in the manifest's `unresolved_since`,
 until some run has turned it into sequences. Only the local clock is known then, so the next run takes the earlier of that time and its own. Earlier releases ignore the field.
 
+An independent review showed two gaps in that. A run for another app cleared the field, and a refused `--since` in the future kept a later run from setting it.
+The field now holds the earliest time, and stays until every selected app has its start.
+
 **Cost.** An export without a block can no longer be moved forward with `--from`. That takes another directory.
 
-**Test.** `a_later_run_does_not_move_the_start_of_an_export`.
+**Tests.** `a_later_run_does_not_move_the_start_of_an_export` and `neither_a_refused_run_nor_another_app_moves_an_unresolved_start`.

@@ -3,7 +3,7 @@
 use crate::audit::{post_blocks, post_invalid_block, run_lines};
 use crate::audit_export::assert_verified_range;
 use crate::forced_recovery::call_validator;
-use crate::harness::{Workspace, assert_exit_code, format_root, wait_until};
+use crate::harness::{Workspace, assert_exit_code, format_root, get_text, wait_until};
 use crate::heads::post_without_submission;
 use certda_client::{KeyRole, read_key_file, read_network_file};
 use certda_core::*;
@@ -241,6 +241,26 @@ fn a_later_run_does_not_move_the_start_of_an_export() {
         workspace.run_json(&format!("{replay} --since 1ms --output-dir {directory}"));
         assert_verified_range(&workspace, directory, 1, 2);
     }
+}
+
+#[test]
+fn neither_a_refused_run_nor_another_app_moves_an_unresolved_start() {
+    let workspace = Workspace::with_localnet("--apps 2");
+    let other_app = workspace.run_json("app show --app-dir net/apps/app-1");
+    let (app_id, other_id) = (workspace.get_app_id(), get_text(&other_app, "app_id"));
+    let run_replay = |app_id: &str, flags: &str, exit_code| {
+        let replay = format!("audit replay --app-id {app_id} --output-dir export {flags}");
+        assert_exit_code(&workspace.run_command(&replay), exit_code);
+    };
+    post_blocks(&workspace, 0..2);
+    run_replay(&app_id, "--since 2999-01-01T00:00:00Z", 2);
+    workspace.run_json("localnet pause --dir net 0 1");
+    run_replay(&app_id, "--since 1h --timeout 1s", 3);
+    workspace.run_json("localnet resume --dir net 0 1");
+    // That app has no state.
+    run_replay(&other_id, "--since 1ms", 4);
+    run_replay(&app_id, "--since 1ms", 0);
+    assert_verified_range(&workspace, "export", 0, 1);
 }
 
 #[test]

@@ -124,20 +124,23 @@ impl Export {
 
     /// Durably records that the run for `app_ids`, or for all apps if it is empty, has not read their heads, so that
     /// a kill at any later time leaves them unverified. A refused range records nothing. `since` is by the local clock.
+    ///
+    /// Returns the earliest `since` of earlier runs that have not recorded their requests, unless all of this run's apps have one.
     pub async fn begin_run(
         &mut self,
         app_ids: &[AppId],
         from: Option<Start>,
         to: Option<u64>,
         since: Option<Timestamp>,
-    ) -> Result<()> {
+    ) -> Result<Option<Timestamp>> {
         self.check_range(app_ids, from, to)?;
         let has_requests = match app_ids {
             [] => self.position.has_all_apps,
             _ => (app_ids.iter()).all(|app_id| self.position.requests.contains_key(app_id)),
         };
+        let earlier_since = self.position.unresolved_since.filter(|_| !has_requests);
         if !has_requests {
-            self.position.unresolved_since = self.position.unresolved_since.or(since);
+            self.position.unresolved_since = earlier_since.into_iter().chain(since).min();
         }
         (app_ids.iter()).for_each(|app_id| self.set_unknown_end(*app_id, true));
         self.position.has_unlisted_apps |= app_ids.is_empty();
@@ -152,7 +155,7 @@ impl Export {
             )
         })?;
         self.run_lock = Some(run_lock);
-        Ok(())
+        Ok(earlier_since)
     }
 
     /// An export has no gaps, so `from` must lie within it, and `to` cannot precede it. With
@@ -232,13 +235,13 @@ impl Export {
         request
     }
 
-    /// The start time of an earlier run that ended before it had recorded its requests.
-    pub fn get_unresolved_since(&self) -> Option<Timestamp> {
-        self.position.unresolved_since
-    }
-
+    /// Has no effect until every app that any run has selected has a request.
     pub fn clear_unresolved_since(&mut self) {
-        self.has_changed |= self.position.unresolved_since.take().is_some();
+        let position = &mut self.position;
+        let has_request = |app_id| position.requests.contains_key(app_id);
+        if !position.has_unlisted_apps && position.unknown_end_apps.iter().all(has_request) {
+            self.has_changed |= position.unresolved_since.take().is_some();
+        }
     }
 
     pub fn record_request(&mut self, app_id: AppId, request: AppRequest) {

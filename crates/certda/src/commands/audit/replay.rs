@@ -139,11 +139,12 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         arguments,
     };
     let mut signals = listen_for_signals()?;
-    let max_since = (replay.export.as_ref()).and_then(Export::get_unresolved_since);
+    let mut max_since = None;
     if let Some(export) = &mut replay.export {
         let (arguments, now) = (&replay.arguments, reader.client().environment.now());
         let since = arguments.since.map(|since| since.resolve_time(now));
-        (export.begin_run(&arguments.app_ids, arguments.from, arguments.to, since)).await?;
+        max_since =
+            (export.begin_run(&arguments.app_ids, arguments.from, arguments.to, since)).await?;
     }
     let mut selector = AppSelector::new(reader, &replay.arguments);
     let apps = tokio::select! {
