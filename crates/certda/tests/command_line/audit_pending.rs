@@ -124,6 +124,35 @@ fn a_pending_block_is_read_although_one_validator_shows_a_later_head() {
 }
 
 #[test]
+fn a_ready_challenge_does_not_wait_for_unreadable_later_blocks() {
+    let workspace = Workspace::with_localnet("--apps 1 --vote-window 10m");
+    let [_, successor] = hide_invalid_block(&workspace);
+    let app_id = successor.app_id;
+    let check = format!("audit check-pending --app-id {app_id} --output-dir evidence");
+    wait_until(|| workspace.run_command(&check).status.code() == Some(5));
+    // One lock suffices for the listing, since the stopped validator may have signed too.
+    let response = call_validator(&workspace, ValidatorIndex(0), |client, key| {
+        let (network, now) = (&client.network, client.environment.now());
+        let blob = (network.codec().encode_blob(app_id, "unreadable".into())).unwrap();
+        let header =
+            StateHeader::new_successor(app_id, Some(&successor), blob.blob_id(), StateRoot::ZERO);
+        Request::Propose(Proposal {
+            body: ProposalBody::State(StateProposal::sign(key, network.id(), header, now, false)),
+            fragment: Some(blob.get_fragment(ValidatorIndex(0))),
+            hash_hint: None,
+        })
+    });
+    assert!(matches!(response, Ok(Response::Vote(_))), "{response:?}");
+    let output = workspace.run_command(&format!("{check} --submitted successor --json"));
+    assert_exit_code(&output, 5);
+    let summary: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(summary["is_challenge_ready"], true);
+    assert_eq!(summary["unread_count"], 1);
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(!log.contains("of a pending header"), "{log}");
+}
+
+#[test]
 fn an_honest_app_leaves_no_evidence() {
     let workspace = Workspace::with_localnet("--apps 1");
     post_blocks(&workspace, 0..2);

@@ -9,7 +9,7 @@ use crate::options::GlobalOptions;
 use crate::output::print_result;
 use anyhow::{Context, Result};
 use certda_client::{AppView, Client, ReadError, Reader};
-use certda_core::{AppId, BlobId, Certificate, StateHeader, Verified};
+use certda_core::{AppId, BlobId, Certificate, StateHeader, SubjectHash, Verified};
 use futures::{StreamExt, stream};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
@@ -56,25 +56,34 @@ pub async fn run_check_pending(
     // The head excuses no listed header: it may be the claim of one validator that tells no peer.
     let mut pending = BTreeSet::from_iter(headers.iter().copied());
     pending.extend(submitted_header.filter(|header| header.sequence >= view.next_sequence()));
-    let mut blob_ids = BTreeSet::from_iter(pending.iter().map(|header| header.blob_id));
-    blob_ids.extend(evidence.invalid_encodings.keys());
-    let mut errors = check_blobs(&reader, &mut evidence, directory, blob_ids).await?;
-    let unread_count = errors.len();
-    if let Some(header) = submitted_header {
-        let known = pending.iter().chain(evidence.headers.values());
-        errors.extend(check_ancestors(header, known, &view).err());
-    }
+    let known = (pending.iter().chain(evidence.headers.values()))
+        .map(|header| (header.compute_hash(), *header));
+    let known = BTreeMap::from_iter(known);
+    let link_error =
+        submitted_header.and_then(|header| check_ancestors(header, &known, &view).err());
     let accepted_epoch = submitted.as_ref().map(|(state, _)| state.epoch);
-    // An honest app leaves the directory empty. An unread block may turn out to be invalid later.
-    if !evidence.invalid_encodings.is_empty() || !errors.is_empty() {
-        (headers.iter()).try_for_each(|header| evidence.save_header(directory, *header))?;
-        if let Some((state, _)) = submitted {
-            evidence.save_certificate(directory, &network, state)?;
+
+    let mut batches = split_blobs(&pending, submitted_header, &known, &evidence).into_iter();
+    let (mut errors, mut state_errors) = (Vec::new(), Vec::new());
+    for blob_ids in batches.by_ref() {
+        errors.extend(check_blobs(&reader, &mut evidence, directory, blob_ids).await?);
+        // An honest app leaves the directory empty. An unread block may turn out to be invalid later.
+        if evidence.invalid_encodings.is_empty() && errors.is_empty() && link_error.is_none() {
+            continue;
         }
-        if let Some(head) = view.head {
-            errors.extend(save_states(&reader, &mut evidence, directory, head).await?);
+        (headers.iter()).try_for_each(|header| evidence.save_header(directory, *header))?;
+        if let Some((state, _)) = &submitted {
+            evidence.save_certificate(directory, &network, state.clone())?;
+        }
+        if let Some(head) = &view.head {
+            state_errors = save_states(&reader, &mut evidence, directory, head.clone()).await?;
+        }
+        if evidence.find_challenge(accepted_epoch).is_some() {
+            break;
         }
     }
+    let unread_count = errors.len() + batches.flatten().count();
+    errors.extend(link_error.into_iter().chain(state_errors));
     let finding_count = evidence.invalid_encodings.len();
     let summary = json!({
         "pending_count": pending.len(),
@@ -105,13 +114,33 @@ async fn read_submitted_state(
     Ok((state, header))
 }
 
+/// The blobs to check, in one or two batches. The app can add thousands of unreadable blocks, and a
+/// challenge of `submitted` must not wait for them. So those that it may need have a batch before them.
+fn split_blobs(
+    pending: &BTreeSet<StateHeader>,
+    submitted: Option<StateHeader>,
+    known: &BTreeMap<SubjectHash, StateHeader>,
+    evidence: &PendingEvidence,
+) -> Vec<BTreeSet<BlobId>> {
+    let get_predecessor = |own: &StateHeader| known.get(&own.previous_header_hash).copied();
+    let chain = BTreeSet::from_iter(std::iter::successors(submitted, get_predecessor));
+    let is_urgent = |header: &&StateHeader| submitted.is_none() || chain.contains(header);
+    let mut urgent_ids = BTreeSet::from_iter(evidence.invalid_encodings.keys().copied());
+    urgent_ids.extend(pending.iter().filter(is_urgent).map(|own| own.blob_id));
+    let mut other_ids = BTreeSet::from_iter(pending.iter().map(|own| own.blob_id));
+    other_ids.retain(|blob_id| !urgent_ids.contains(blob_id));
+    match other_ids.is_empty() {
+        true => vec![urgent_ids],
+        false => vec![urgent_ids, other_ids],
+    }
+}
+
 /// Fails unless `known` links `submitted` to the head, since a missing header's block was not read.
-fn check_ancestors<'a>(
+fn check_ancestors(
     submitted: StateHeader,
-    known: impl Iterator<Item = &'a StateHeader>,
+    known: &BTreeMap<SubjectHash, StateHeader>,
     view: &AppView,
 ) -> Result<()> {
-    let known = BTreeMap::from_iter(known.map(|header| (header.compute_hash(), header)));
     let mut header = &submitted;
     while header.sequence > view.next_sequence() {
         header = known.get(&header.previous_header_hash).ok_or_else(|| {
