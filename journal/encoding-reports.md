@@ -52,3 +52,5 @@ No order of service can then prefer the auditor, which waits for N / 2 checks on
 In return, anonymous connections would need frames of 64 MiB and memory for them. A proof of work favors the attacker more, by the ratio of a GPU to a core. Remembering valid blobs fails on a long history, as above.
 
 So the auditor needs an identity whose number is bounded, and an app's grant is one. The manual's procedure now includes `--app-dir`, which `check-pending` used to ignore.
+
+An independent review agreed: under the three premises, the delay grows with the number of senders. It also tried a queue for each reported blob's app, with a stored mark for each valid blob. That bounds the delay, but only if validators can check blobs as fast as all apps write them, at 51 MB/s each under the nominal load, which premise 2 excludes. The argument covers a delay, and not the refusal at 16,384 sources, for which the attacker needs no bandwidth today. With `--app-dir`, the certificate was obtained beside a paused validator.

@@ -23,5 +23,7 @@ An exporter can keep the honest export of yesterday, byte for byte, and present 
 A live app is always ahead of its export, so `--max-lag` accepts missing states by their timestamps, which the exporter cannot choose. Without the option, the command says what it has not checked.
 It is not the default, since an export must stay verifiable after its network has stopped.
 
+**Independent review.** Agreed. Both premises are requirements, and the replay of yesterday's export defeats every offline check. Signed heads would show only the age of an export.
+
 **Tests.** `*_comparison_with_the_heads*`, and `an_export_with_an_older_manifest_or_without_its_finding_fails`. `export_survives_repeated_kills_while_it_seals_parts` expected exit code 0 after each kill.
 It now expects 3 until the last block, with the same kills and the same assertions on the range.

@@ -18,4 +18,6 @@ A forger can present every app as idle, so a check that applies only to active a
 
 `rejectOldCertificates` gives the safety of the second option. A resumed replay [now checks its start](resumed-replay-ignores-head.md), so a forged chain fails once an honest gateway shows the head.
 
+**Independent review.** Agreed that no change of the client alone is both safe and keeps idle apps readable. That does not show that no fix exists: the third option is one, so the bug stays open. That option also needs a client which knows the current epoch, since a gateway can withhold amendments.
+
 **Test.** "known_issue_a_forged_head_of_an_old_epoch_is_refused" in `clients/typescript/test/following.test.ts`.

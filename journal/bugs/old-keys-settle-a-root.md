@@ -10,4 +10,6 @@
 
 **Cost.** 3,000 gas for each call. An auditor whose transaction is overtaken by two amendments must get a new certificate.
 
+**Independent review.** Agreed. The rule depends on validators certifying only an invalid blob that the app's key or writer key has signed, which `admit_proof` checks. It has one more cost: after two amendments, an app's last state can be submitted only by way of a new one, so a revoked app's never. An app should submit before a series of key rotations.
+
 **Test.** "the keys of an epoch before the previous one can neither submit nor accuse" in `contracts/test/settlement.test.ts`.

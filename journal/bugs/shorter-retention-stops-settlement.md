@@ -10,4 +10,6 @@
 
 **Cost.** None while the retention is at least two periods.
 
+**Independent review.** Agreed, since a recorded certificate and saved headers outlast the block. The auditor must check more than twice in each retention. The rule compares retentions and not epochs, so it also applies to a state from before the deployment whose epoch had a shorter retention.
+
 **Test.** "settlement continues after the retention becomes shorter than the challenge period" in `contracts/test/settlement.test.ts`.
