@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: [u8; 6] = *b"certda";
 /// What this build writes. It reads every version from 1 on.
-const FORMAT_VERSION: u16 = 4;
+pub(crate) const FORMAT_VERSION: u16 = 4;
 
 pub(crate) fn seal_value(value: &impl BorshSerialize) -> Vec<u8> {
     let mut bytes = encode(&(MAGIC, FORMAT_VERSION, encode(value)));

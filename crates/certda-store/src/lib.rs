@@ -29,6 +29,7 @@ mod replay;
 mod reserve_file;
 mod retention;
 mod run_check;
+mod saved_locks;
 mod scratch;
 mod scrub;
 mod space;

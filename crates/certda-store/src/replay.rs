@@ -3,8 +3,8 @@
 use crate::commit_marker::check_commit_markers;
 use crate::directories::SegmentFiles;
 use crate::disk::{BLOCK_BYTES, Disk, DiskFile};
-use crate::envelope::read_version;
-use crate::error::{is_corrupt_index, report_corrupt_index};
+use crate::envelope::{FORMAT_VERSION, read_version};
+use crate::error::{is_corrupt_index, is_disk_full, report_corrupt_index};
 use crate::index::Index;
 use crate::index_origin::check_index_origin;
 use crate::log::frame::{FRAME_HEADER_BYTES, FrameHeader};
@@ -14,9 +14,10 @@ use crate::log::segment::{
     format_tombstone_name, is_own_salt, measure_segment, parse_file_name, recover_salt,
 };
 use crate::log::writer::MAX_BACKLOG_RECORD_COUNT;
-use crate::log::{CommittedRecord, FrameCounts, Location, RecordSummary, SegmentId};
+use crate::log::{CommittedRecord, FrameCounts, Location, LogCursor, RecordSummary, SegmentId};
 use crate::mark::{Mark, Owner};
 use crate::migration::{convert_record, convert_uncertified_list};
+use crate::saved_locks::SavedLocks;
 use crate::synced_count::SyncedCount;
 use crate::unlisted_segments::index_unlisted_segment;
 use certda_core::{BlobHeader, Codec, Network, Record, RetentionSchedule, Timestamp};
@@ -53,14 +54,13 @@ pub(crate) fn recover_index(
         };
         replay.run_to_end()
     };
+    let mut is_checkpoint_intact = false;
     let result = if mark.is_index_corrupt {
         Err(report_corrupt_index("a read failed before the restart"))
     } else {
-        let index = disk
-            .open_index()
-            .and_then(|base| Index::load(base, schedule));
-        index.and_then(|mut index| {
+        load_index(disk, schedule).and_then(|mut index| {
             check_index_origin(&index, disk, owner, mark)?;
+            is_checkpoint_intact = index.loaded_version == FORMAT_VERSION;
             convert_uncertified_list(&mut index, files, &network.codec())?;
             // A restore that leaves the anchor as it is can affect only the last segment.
             index.schedule_verification(index.loaded_segment_id);
@@ -75,13 +75,54 @@ pub(crate) fn recover_index(
     match result {
         Err(error) if is_corrupt_index(&error) => {
             tracing::info!(%error, "building the index from the segments");
-            mark.add_lock_loss(&error.to_string());
+            if is_checkpoint_intact {
+                // The replay has found the corruption, in a block without locks.
+                match load_index(disk, schedule) {
+                    Err(error) if is_corrupt_index(&error) => {}
+                    index => SavedLocks::from_index(&index?, owner).write(disk),
+                }
+            }
+            let locks = SavedLocks::read(disk, owner)?.filter(|_| mark.lock_loss.is_none());
             disk.remove_index()?;
             (mark.is_index_corrupt, mark.is_saved) = (false, false);
-            replay_log(Index::new(disk.open_index()?, schedule), mark)
+            let index =
+                match locks.map_or(Ok(None), |locks| restore_locks(disk, schedule, &locks))? {
+                    Some(index) => index,
+                    None => {
+                        mark.add_lock_loss(&error.to_string());
+                        Index::new(disk.open_index()?, schedule)
+                    }
+                };
+            replay_log(index, mark)
         }
         result => result,
     }
+}
+
+fn load_index(disk: &dyn Disk, schedule: Option<&RetentionSchedule>) -> io::Result<Index> {
+    let mut index = Index::load(disk.open_index()?, schedule)?;
+    index.load_agreement()?;
+    Ok(index)
+}
+
+/// Writes `locks` to the empty index. Returns `None` if the log no longer reaches their cursor, or the disk is full.
+fn restore_locks(
+    disk: &dyn Disk,
+    schedule: Option<&RetentionSchedule>,
+    locks: &SavedLocks,
+) -> io::Result<Option<Index>> {
+    if measure_segment(disk, locks.cursor.segment_id)? < locks.cursor.offset.into() {
+        return Ok(None);
+    }
+    let result = disk.open_index()?.write_batch(&locks.entries);
+    if result.as_ref().is_err_and(is_disk_full) {
+        disk.remove_index()?;
+        return Ok(None);
+    }
+    let mut index = result.and_then(|()| load_index(disk, schedule))?;
+    // Nothing records any more what the segments had held.
+    index.count_damage();
+    Ok(Some(index))
 }
 
 /// One or more consecutive records that cannot be read.
@@ -157,6 +198,13 @@ impl Replay<'_> {
                 self.disk.remove_file(&format_tombstone_name(segment_id))?;
             }
         }
+        // An index that was built from saved locks lacks the records before its cursor.
+        let saved_cursor = SavedLocks::read(self.disk, self.owner)?.map(|locks| locks.cursor);
+        if saved_cursor == Some(self.index.progress.cursor)
+            && !self.index.segments.contains_key(&first_id)
+        {
+            self.index_unlisted_records(first_id, saved_cursor)?;
+        }
         let mut unlisted_ids = Vec::new();
         for segment_id in segment_ids {
             if segment_id >= first_id {
@@ -178,10 +226,26 @@ impl Replay<'_> {
         self.index.progress.cursor.counts = self.counts;
         check_commit_markers(self.disk, self.mark, self.counts.record_count)?;
         for segment_id in unlisted_ids {
-            let (index, codec) = (&mut self.index, &self.codec);
-            index_unlisted_segment(index, self.files, codec, self.owner, self.mark, segment_id)?;
+            self.index_unlisted_records(segment_id, saved_cursor)?;
         }
         Ok(self.index)
+    }
+
+    fn index_unlisted_records(
+        &mut self,
+        segment_id: SegmentId,
+        saved_cursor: Option<LogCursor>,
+    ) -> io::Result<()> {
+        let (index, files, codec) = (&mut self.index, self.files, &self.codec);
+        index_unlisted_segment(
+            index,
+            files,
+            codec,
+            self.owner,
+            self.mark,
+            segment_id,
+            saved_cursor,
+        )
     }
 
     fn replay_segment(&mut self, segment_id: SegmentId, file: &dyn DiskFile) -> io::Result<()> {

@@ -11,6 +11,7 @@ use crate::phase::Phase;
 use crate::relocation::Relocation;
 use crate::replay::recover_index;
 use crate::retention::Retention;
+use crate::saved_locks::SavedLocks;
 use crate::scratch::{ScratchFiles, remove_scratch_files};
 use crate::synced_count::SyncedCountWriter;
 use crate::{
@@ -147,7 +148,8 @@ impl Store {
         };
         // Starts a new segment, so that nothing is ever appended after a torn write.
         match store.run_with_reserve(|| store.flush()) {
-            Ok(()) | Err(StoreError::DiskFull) => {}
+            Ok(()) => SavedLocks::remove(&*store.disk)?,
+            Err(StoreError::DiskFull) => {}
             Err(error) => return Err(error),
         }
         let marker =
@@ -383,14 +385,20 @@ impl Store {
         Ok(())
     }
 
-    /// A corrupt index stops writes, and makes the next `open` rebuild it.
+    /// A corrupt index stops writes, and makes the next `open` rebuild it from the locks in memory.
     pub(crate) fn handle_index_error(&self, error: &io::Error) {
         if !is_corrupt_index(error) {
             return;
         }
         let message = format!("{error}; restart the validator to rebuild it");
         self.log.refuse_appends(StoreError::Failed(message));
+        let is_new = !self.mark.lock().is_index_corrupt;
+        let locks =
+            is_new.then(|| self.peek_index(|index| SavedLocks::from_index(index, self.owner)));
         let mut mark = self.mark.lock();
+        if let Some(locks) = locks.filter(|_| !mark.is_index_corrupt) {
+            locks.write(&*self.disk);
+        }
         mark.is_saved &= mark.is_index_corrupt;
         mark.is_index_corrupt = true;
         if let Err(error) = mark.save(&*self.disk) {

@@ -1,7 +1,8 @@
 //! Indexes a segment below the checkpoint that the checkpoint does not list.
 //!
 //! Either an operator restored it, or the process stopped after it dropped the segment and before it
-//! removed the file. Only the records' timestamps tell which, so expiry decides as for any segment.
+//! removed the file, or the index was built from saved locks.
+//! Only the records' timestamps tell which, so expiry decides as for any segment.
 
 use crate::directories::SegmentFiles;
 use crate::envelope::read_version;
@@ -11,12 +12,13 @@ use crate::log::segment::{
     SEGMENT_HEADER_BYTES, SegmentInfo, decode_salt, is_own_salt, recover_salt,
 };
 use crate::log::writer::MAX_BACKLOG_RECORD_COUNT;
-use crate::log::{Location, RecordSummary, SegmentId};
+use crate::log::{Location, LogCursor, RecordSummary, SegmentId};
 use crate::mark::{Mark, Owner};
 use crate::migration::convert_record;
 use certda_core::{Codec, Record};
 use std::io;
 
+/// With a `saved_cursor`, it reads only the frames before that, whose locks the index has.
 pub(crate) fn index_unlisted_segment(
     index: &mut Index,
     files: &SegmentFiles,
@@ -24,6 +26,7 @@ pub(crate) fn index_unlisted_segment(
     owner: Owner,
     mark: &mut Mark,
     segment_id: SegmentId,
+    saved_cursor: Option<LogCursor>,
 ) -> io::Result<()> {
     let Some(file) = files.open_segment(segment_id)? else {
         return Ok(());
@@ -34,10 +37,14 @@ pub(crate) fn index_unlisted_segment(
     let salt = decode_salt(&segment_header, owner, segment_id)?
         .or(files.get_moved_salt(segment_id))
         .map_or_else(|| recover_salt(&*file, segment_id), Ok)?;
-    let is_restored = mark.lock_loss.is_some()
-        || !(files.is_placed(segment_id) || is_own_salt(&*file, segment_id, salt)?);
+    let is_restored = saved_cursor.is_none()
+        && (mark.lock_loss.is_some()
+            || !(files.is_placed(segment_id) || is_own_salt(&*file, segment_id, salt)?));
     index.add_segment(segment_id, SegmentInfo::new(salt, 0));
-    let end = u32::try_from(file.get_length()?).unwrap_or(u32::MAX);
+    let end = match saved_cursor {
+        Some(cursor) if cursor.segment_id == segment_id => cursor.offset,
+        _ => u32::try_from(file.get_length()?).unwrap_or(u32::MAX),
+    };
     let read_range = |offset, length| file.read_range(offset, length);
     let mut scanner = Scanner::new(&read_range, salt, SEGMENT_HEADER_BYTES..end);
     let mut unreadable_offset = None;

@@ -7,9 +7,19 @@ use certda_core::AgreementState;
 use std::io;
 
 impl Index {
+    pub fn load_agreement(&mut self) -> io::Result<()> {
+        self.tables.agreement_entry = self.tables.base.get_value(keys::AGREEMENT_KEY)?;
+        self.read_agreement().map(drop)
+    }
+
     fn read_agreement(&self) -> io::Result<(u64, AgreementState)> {
         let unseal = |bytes: &[u8]| unseal_entry(bytes, "the state of the next amendment");
-        let entry = self.tables.decode_entry(keys::AGREEMENT_KEY, unseal)?;
+        let entry = self
+            .tables
+            .agreement_entry
+            .as_deref()
+            .map(unseal)
+            .transpose()?;
         Ok(entry.unwrap_or_default())
     }
 
@@ -19,7 +29,9 @@ impl Index {
         state: &AgreementState,
     ) -> io::Result<()> {
         if self.read_agreement()?.0 < revision {
-            (self.tables).put_bytes(keys::AGREEMENT_KEY.into(), seal_value(&(revision, state)));
+            let entry = seal_value(&(revision, state));
+            self.tables.agreement_entry = Some(entry.clone());
+            self.tables.put_bytes(keys::AGREEMENT_KEY.into(), entry);
         }
         Ok(())
     }

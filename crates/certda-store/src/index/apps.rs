@@ -1,8 +1,9 @@
 //! An app's entry in the index. One that has not changed since an earlier format version keeps it.
 
-use super::{unseal_entry, version_1};
+use super::{Index, Progress, keys, unseal_entry, version_1};
+use crate::disk::Changes;
 use crate::envelope::{read_version, seal_value, unseal_value};
-use certda_core::{AppId, AppState, Intents};
+use certda_core::{AppId, AppState, Intents, encode};
 use std::io;
 
 const ENTRY_NAME: &str = "an app's state";
@@ -66,4 +67,29 @@ pub(super) fn decode_app(bytes: &[u8]) -> io::Result<(AppId, AppState)> {
     // Version 3 also kept the intent of the head.
     state.intents.remove_below(state.next_sequence());
     Ok((app_id, state))
+}
+
+impl Index {
+    /// A checkpoint of the apps' states, the agreement and the clock, without any segment. Reads no file.
+    pub fn encode_lock_entries(&self) -> Changes {
+        let progress = Progress {
+            cursor: self.progress.cursor,
+            app_count: self.apps.count_apps() as u64,
+            clock: self.progress.clock,
+            horizon: self.progress.horizon,
+            ..Progress::default()
+        };
+        let app_entries = (self.apps.copy_states().into_iter()).map(|(app_id, state)| {
+            (
+                keys::encode_app_key(app_id),
+                Some(encode_app(app_id, &state)),
+            )
+        });
+        let other_entries = [
+            (keys::AGREEMENT_KEY, self.tables.agreement_entry.clone()),
+            (keys::LOG_ID_KEY, self.log_id.as_ref().map(encode)),
+            (keys::CHECKPOINT_KEY, Some(seal_value(&progress))),
+        ];
+        (app_entries.chain(other_entries.map(|(key, value)| (key.to_vec(), value)))).collect()
+    }
 }

@@ -31,6 +31,8 @@ impl Key {
 
 pub(crate) struct Overlay {
     pub base: Arc<dyn KeyValueIndex>,
+    /// A copy of the value of `AGREEMENT_KEY`, which must outlast a corruption of `base`.
+    pub agreement_entry: Option<Vec<u8>>,
     /// The batch that a checkpoint is writing.
     frozen: Arc<Changes>,
     changes: BTreeMap<Key, Option<Vec<u8>>>,
@@ -52,6 +54,7 @@ impl Overlay {
     pub fn new(base: Arc<dyn KeyValueIndex>) -> Self {
         Self {
             base,
+            agreement_entry: None,
             frozen: Arc::default(),
             changes: BTreeMap::new(),
             new_keys: BTreeSet::new(),

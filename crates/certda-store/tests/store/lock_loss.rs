@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use crate::model::fold_apps;
 use certda_core::*;
-use certda_store::{MemoryDisk, Store, open_directory};
+use certda_store::{MemoryDisk, OpenedStore, Store, open_directory};
 use std::{fs, sync::Arc, time::Duration};
 
 #[test]
@@ -223,7 +223,11 @@ fn a_truncated_or_deleted_tail_is_a_loss() {
 
 pub fn assert_rebuilt(fixture: &Fixture, chain: &[Block]) {
     let opened = fixture.open_store();
-    assert!(opened.lock_loss.unwrap().contains("index"));
+    assert!(opened.lock_loss.as_ref().unwrap().contains("index"));
+    assert_complete(&opened, chain);
+}
+
+fn assert_complete(opened: &OpenedStore, chain: &[Block]) {
     let records: Vec<Record> = chain.iter().flat_map(Block::to_records).collect();
     assert_eq!(opened.apps, fold_apps(&records));
     assert!(
@@ -281,7 +285,103 @@ fn index_corruption_found_while_running_stops_writes_until_a_rebuild() {
     );
     assert!(store.append(&chain[0].to_records()).is_err());
     drop(store);
-    assert_rebuilt(&fixture, &chain);
+    for _ in 0..2 {
+        let opened = fixture.open_store();
+        assert_eq!(opened.lock_loss, None);
+        assert_complete(&opened, &chain);
+    }
+}
+
+/// Returns a stopped store whose index was found corrupt. Only the index had `records`, whose segment has
+/// expired. The last two of `chain` are after the checkpoint, and the last one was never folded.
+fn corrupt_running_index(records: &[Record], chain: &[Block]) -> (Fixture, MemoryDisk) {
+    let (fixture, disk) = Fixture::in_memory(Some(Duration::from_secs(10)));
+    commit_records(&fixture.open_intact(), records);
+    let first_name = fixture.list_segments().remove(0);
+    commit_blocks(&fixture.open_intact(), &chain[..1]);
+    let store = fixture.open_intact();
+    commit_blocks(&store, &chain[1..2]);
+    maintain_at(&store, 0);
+    store.flush().unwrap();
+    assert!(!fixture.list_segments().contains(&first_name));
+    commit_blocks(&store, &chain[2..3]);
+    assert!(read_fragment(&store, &chain[2]).is_some());
+    (0..400).for_each(|seed| disk.corrupt_random_index_entry(seed));
+    // The fold stops at this record, whose entry is corrupt.
+    commit_records(&store, &[chain[0].to_fragment_record()]);
+    commit_blocks(&store, &chain[3..]);
+    assert!(store.read_fragment(chain[0].header.blob_id).is_err());
+    (fixture, disk)
+}
+
+#[test]
+fn a_rebuild_after_corruption_keeps_the_locks_of_expired_segments_across_a_power_loss() {
+    let network = create_network_with_retention(4, None);
+    let chain = create_chain(&network, 1, 4, 100);
+    let agreement = AgreementState {
+        current_attempt: START,
+        ..AgreementState::default()
+    };
+    let mut records = vec![
+        create_chain(&network, 2, 1, 100)[0].to_lock_record(),
+        Record::Agreement {
+            revision: 3,
+            state: agreement.clone().into(),
+        },
+    ];
+    let (fixture, disk) = corrupt_running_index(&records, &chain);
+    records.extend(chain.iter().flat_map(Block::to_records));
+    let snapshot = disk.take_snapshot();
+    for write_count in 0.. {
+        disk.roll_back(&snapshot);
+        disk.fail_writes_after(Some(write_count));
+        let is_opened =
+            Store::open(fixture.open_disk(), fixture.network.clone(), VALIDATOR).is_ok();
+        disk.crash(write_count);
+        let opened = fixture.open_store();
+        assert_eq!(opened.lock_loss, None, "write_count {write_count}");
+        assert_eq!(opened.apps, fold_apps(&records));
+        assert_eq!(opened.store.read_agreement(), Ok((3, agreement.clone())));
+        assert!((chain.iter()).all(|block| read_fragment(&opened.store, block).is_some()));
+        assert!(!opened.store.get_statistics().is_restored);
+        if is_opened {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_rebuild_is_a_loss_if_the_saved_locks_or_the_later_records_are_lost() {
+    let network = create_network_with_retention(4, None);
+    let chain = create_chain(&network, 1, 4, 100);
+    let records = [create_chain(&network, 2, 1, 100)[0].to_lock_record()];
+    let faults: [fn(&Fixture, &Block); 3] = [
+        |fixture, _| fixture.edit_file("saved-locks", |bytes| bytes[100] ^= 1),
+        |fixture, _| fixture.remove_file(fixture.list_segments().last().unwrap()),
+        |fixture, block| fixture.flip_bit(&Record::Certificate(block.to_certificate()), 20),
+    ];
+    for inject_fault in faults {
+        let (fixture, _) = corrupt_running_index(&records, &chain);
+        inject_fault(&fixture, &chain[3]);
+        assert!(fixture.open_store().lock_loss.is_some());
+    }
+}
+
+#[test]
+fn corruption_that_a_start_finds_outside_the_locks_is_no_loss() {
+    let (fixture, disk) = Fixture::in_memory(None);
+    let chain = create_chain(&fixture.network, 1, 2, 100);
+    commit_blocks(&fixture.open_intact(), &chain);
+    // The replay of this record reads the blob's entry.
+    commit_records(&fixture.open_intact(), &[chain[0].to_fragment_record()]);
+    for (key, _) in disk.list_index_entries() {
+        if key[0] == b'b' {
+            disk.set_index_entry(&key, Some(&[255]));
+        }
+    }
+    let opened = fixture.open_store();
+    assert_eq!(opened.lock_loss, None);
+    assert_complete(&opened, &chain);
 }
 
 #[test]
