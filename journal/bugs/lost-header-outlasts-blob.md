@@ -23,6 +23,8 @@ Relocation copies such a fragment out of its expired segment, with its old times
 **What remains.** Fewer than k correct validators keep the blob if disks are replaced between the expiry and the app's next write, or if an earlier release has deleted it.
 With `post_state`, the quorum that stores the blob can also differ from the one that has the intent, if the outage begins before repair has spread the blob. The two share k validators, which may include liars.
 
+`known_issue_the_blob_of_an_expired_header_outlasts_replaced_disks` shows the first case.
+
 **Tests.** `a_chain_continues_after_a_locked_header_has_expired`, `an_acknowledged_block_outlasts_a_power_loss_before_its_submission`, `an_expired_header_is_finished_beside_each_liar`, and the store's `unfinished_blobs`.
 The model of takeovers has kept fragments. It no longer excuses a wait for a block that was posted in one call, and refutes the mutation `KeptFragments`.
 The simulated app no longer posts an expired block again while k correct validators hold it.
