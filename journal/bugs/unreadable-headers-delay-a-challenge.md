@@ -10,4 +10,4 @@
 
 **What remains.** A run without a ready challenge still waits for all of them. By calculation that is 8 minutes with 4 validators, and 9 hours with 100, of which 33 are silent. So under this attack an invalid block must be stored for that long to be found. A lower `--timeout` shortens it in proportion. Reading the most widely locked headers first would leave only the 640 that liars can claim too. That was not built.
 
-**Test.** `a_ready_challenge_does_not_wait_for_unreadable_later_blocks`.
+**Tests.** `a_ready_challenge_does_not_wait_for_unreadable_later_blocks`, and `known_issue_unreadable_headers_*` for what remains.

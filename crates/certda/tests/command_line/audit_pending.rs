@@ -4,10 +4,11 @@ use crate::audit::{post_blocks, run_lines};
 use crate::forced_recovery::call_validator;
 use crate::harness::{Workspace, assert_exit_code, wait_until};
 use crate::head_liar::start_head_liar;
-use certda_client::{KeyRole, read_key_file, read_network_file};
+use certda_client::{Client, KeyRole, read_key_file, read_network_file};
 use certda_core::*;
 use certda_net::get_system_environment;
 use serde_json::json;
+use std::time::{Duration, Instant};
 
 /// Validator 2 locks a rival. Validator 3 votes for an invalid block and its successor and then stops,
 /// like a liar. Returns both headers, and saves the successor's certificate as `successor`.
@@ -70,7 +71,7 @@ fn a_pending_invalid_block_is_challenged_once_a_descendant_is_certified() {
         invalid.app_id
     );
     // Completion first certifies the proof, and then renews the holders' promises on the blob.
-    std::thread::sleep(std::time::Duration::from_secs(7));
+    std::thread::sleep(Duration::from_secs(7));
     wait_until(|| workspace.run_command(&check).status.code() == Some(5));
     // The stopped validator may have signed the rival too.
     let expected = json!({"pending_count": 3, "unread_count": 0, "invalid_encoding_count": 1, "is_challenge_ready": false});
@@ -123,6 +124,52 @@ fn a_pending_block_is_read_although_one_validator_shows_a_later_head() {
     assert_eq!(summary["is_challenge_ready"], true);
 }
 
+/// Proposes a successor of `previous` to validator 0 only. That suffices for `check-pending` to list
+/// it while another validator is stopped.
+fn lock_unreadable_header(workspace: &Workspace, previous: Option<StateHeader>) -> StateHeader {
+    let network = read_network_file(&workspace.resolve_path("net/network.toml")).unwrap();
+    let (app_id, validator) = (workspace.get_app_id().parse().unwrap(), ValidatorIndex(0));
+    let content = format!("unreadable after {:?}", previous.map(|own| own.sequence));
+    let blob = network.codec().encode_blob(app_id, content.into()).unwrap();
+    let header =
+        StateHeader::new_successor(app_id, previous.as_ref(), blob.blob_id(), StateRoot::ZERO);
+    let propose = |client: &Client, key: &_| {
+        let proposal =
+            StateProposal::sign(key, network.id(), header, client.environment.now(), false);
+        Request::Propose(Proposal {
+            body: ProposalBody::State(proposal),
+            fragment: Some(blob.get_fragment(validator)),
+            hash_hint: None,
+        })
+    };
+    wait_until(|| {
+        matches!(
+            call_validator(workspace, validator, propose),
+            Ok(Response::Vote(_))
+        )
+    });
+    header
+}
+
+#[test]
+fn known_issue_unreadable_headers_prolong_a_check_by_many_timeouts() {
+    let workspace = Workspace::with_localnet("--apps 1 --vote-window 10m");
+    workspace.run_json("localnet kill --dir net 3");
+    (0..64).fold(None, |previous, _| {
+        Some(lock_unreadable_header(&workspace, previous))
+    });
+    let app_id = workspace.get_app_id();
+    let check = format!("audit check-pending --app-id {app_id} --output-dir evidence --json");
+    let mut duration = Duration::ZERO;
+    wait_until(|| {
+        let started_at = Instant::now();
+        let output = workspace.run_command(&format!("{check} --timeout 1s"));
+        duration = started_at.elapsed();
+        String::from_utf8_lossy(&output.stdout).contains("\"unread_count\":64")
+    });
+    assert!(duration > Duration::from_secs(2), "{duration:?}");
+}
+
 #[test]
 fn a_ready_challenge_does_not_wait_for_unreadable_later_blocks() {
     let workspace = Workspace::with_localnet("--apps 1 --vote-window 10m");
@@ -130,19 +177,7 @@ fn a_ready_challenge_does_not_wait_for_unreadable_later_blocks() {
     let app_id = successor.app_id;
     let check = format!("audit check-pending --app-id {app_id} --output-dir evidence");
     wait_until(|| workspace.run_command(&check).status.code() == Some(5));
-    // One lock suffices for the listing, since the stopped validator may have signed too.
-    let response = call_validator(&workspace, ValidatorIndex(0), |client, key| {
-        let (network, now) = (&client.network, client.environment.now());
-        let blob = (network.codec().encode_blob(app_id, "unreadable".into())).unwrap();
-        let header =
-            StateHeader::new_successor(app_id, Some(&successor), blob.blob_id(), StateRoot::ZERO);
-        Request::Propose(Proposal {
-            body: ProposalBody::State(StateProposal::sign(key, network.id(), header, now, false)),
-            fragment: Some(blob.get_fragment(ValidatorIndex(0))),
-            hash_hint: None,
-        })
-    });
-    assert!(matches!(response, Ok(Response::Vote(_))), "{response:?}");
+    lock_unreadable_header(&workspace, Some(successor));
     let output = workspace.run_command(&format!("{check} --submitted successor --json"));
     assert_exit_code(&output, 5);
     let summary: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
