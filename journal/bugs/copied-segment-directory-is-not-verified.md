@@ -9,6 +9,9 @@ The checkpoint saves that before the marker is replaced.
 
 A copy of the block device, as by `ddrescue`, keeps every identity. Its zeroed sectors are those that the original could not read, so it has no more latent damage than the original had, and the scrub finds it as before.
 
+**Independent review: refuted.** That premise holds only for a finished copy by sectors. An interrupted `ddrescue`, or `dd conv=noerror,sync` with large blocks, also zeroes what was readable.
+The marker could record the serial number of the device, which was not built. A start with `--recover` verifies every segment.
+
 **Cost.** After a copy, the validator reads that directory once before it is `ready`. It votes meanwhile.
 
 **Test.** `a_copied_directory_is_verified_even_across_a_restart`.

@@ -24,5 +24,8 @@
 **What remains.** The budget for completions is finite, and so is the reserve: each restart beside a program that keeps writing halves it. Without `fallocate`, as on ZFS, there is no reserve.
 No reserve holds a lost index of a large store, so [that start](full-disk-without-index-does-not-start.md) still needs the space that the other files took.
 
+**Independent review: refuted** that no reserve can hold an index. The store already keeps the index's size free for a merge, so a reserve file of that size would cost votes no space.
+A merge or a rebuild would shrink it step by step. That was not built. The limits of the budget and of file systems without `fallocate` are agreed.
+
 **Tests.** `full_disks_complete_an_unfinished_write_so_that_a_peer_becomes_ready`, `a_full_disk_takes_a_bounded_number_of_completions`, `a_disk_without_a_free_block_takes_certificates_before_and_after_a_restart`, `an_added_directory_frees_a_disk_without_a_free_block`,
 `a_disk_without_a_free_block_applies_an_amendment`, and `a_full_disk_of_the_index_resumes_once_its_entries_have_expired` in `.ci/privileged`.

@@ -27,6 +27,12 @@ For the last group, no fix exists under these premises:
 By 1 and 2, the disk after "synced, voted, power loss, zeroed" is byte for byte that after "power loss during the sync". By 3 the validator must vote in the second case with 2f peers' answers.
 In the first case, those can be f liars and f correct peers that never saw the vote. So it votes in both. The groups before the last could be covered by one more sync of `synced` beside each commit, which was not built.
 
+**Independent review: refuted.** The argument holds for this design, but premise 1 is a choice and no promise. Two fixes exist, and neither is built:
+
+- Sync `synced` after the log, before the vote. That is the rejected second sync, and closes the gap at twice the disk latency.
+- Write each group's locks to a second file too, sync both in parallel, and replay their union. An unsent vote that survives is harmless, so a power loss stays no lock loss.
+  "Byte for byte" assumes that the damage erases all that the commit wrote, whereas the present fix already assumes that it spares a second file.
+
 **Tests.** `synced_records_that_are_zeroed_or_cut_off_at_a_block_boundary_are_a_loss`, `a_zeroed_fragment_of_the_last_synced_group_is_damage_and_keeps_its_vote`, and
 `zeroed_sectors_are_a_torn_write_only_in_a_last_group_that_may_be_unsynced`, which replaces a test that expected the bug. `power_loss_keeps_every_confirmed_record_and_is_no_lock_loss` is unchanged.
 `known_issue_a_last_group_that_is_zeroed_after_a_power_loss_is_a_loss` shows the rest.

@@ -27,9 +27,15 @@ fn is_unavailable(error: &io::Error) -> bool {
 }
 
 impl RecoveryFile {
-    /// Adds a lock loss to `mark` if the file has a later recovery.
+    /// Adds a lock loss to `mark` if the file has a later recovery. A missing file is created without
+    /// one, so that the next recovery needs no free block on its disk.
     pub(crate) fn check_mark(&self, owner: Owner, mark: &mut Mark) -> io::Result<()> {
         let bytes = match fs::read(&self.0) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                // The next recovery reports a failure.
+                let _ = self.replace_content(&seal_value(&(owner, Timestamp(0))));
+                return Ok(());
+            }
             Err(error) if is_unavailable(&error) => return Ok(()),
             result => result.map_err(describe_error("read", &self.0))?,
         };
@@ -53,13 +59,16 @@ impl RecoveryFile {
         owner: Owner,
         recovered_until: Timestamp,
     ) -> io::Result<()> {
-        let result = self.replace_content(&seal_value(&(owner, recovered_until)));
+        let bytes = seal_value(&(owner, recovered_until));
+        let result = (self.replace_content(&bytes))
+            .or_else(|error| self.overwrite_content(&bytes).map_err(|_| error));
         match result.map_err(describe_error("write", &self.0)) {
             Err(error) if is_unavailable(&error) => {
                 tracing::warn!(%error, "a return to an earlier data directory will not be detected; set recovery_file to a writable path on another disk");
                 Ok(())
             }
-            result => result,
+            // `StoreError::DiskFull` would name no path, and stand for the data directory.
+            result => result.map_err(io::Error::other),
         }
     }
 
@@ -69,6 +78,13 @@ impl RecoveryFile {
             Err(error) if is_unavailable(&error) => Ok(()),
             result => Ok(result.map_err(describe_error("remove", &self.0))?),
         }
+    }
+
+    /// For a full disk, or a file that is mounted by itself. The content is within one sector.
+    fn overwrite_content(&self, bytes: &[u8]) -> io::Result<()> {
+        let mut file = File::options().write(true).open(&self.0)?;
+        file.write_all(bytes)?;
+        file.sync_all()
     }
 
     fn replace_content(&self, bytes: &[u8]) -> io::Result<()> {

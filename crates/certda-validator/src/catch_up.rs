@@ -1,7 +1,7 @@
 //! Queries the peers for heads and locks, as `certda_core::CatchUp` directs (S8 to S10).
 
 use crate::app_summaries::MergedStates;
-use crate::validator::Validator;
+use crate::validator::{Validator, to_refusal};
 use certda_core::{AppId, CatchUp, LockKind, Refusal, Timestamp};
 use certda_net::JobClass;
 use certda_store::Store;
@@ -124,8 +124,10 @@ impl Validator {
         self.log.write(&[]).await?;
         let parameters = self.network.parameters();
         let until = self.environment.now() - (parameters.vote_window + parameters.clock_allowance);
-        self.run_on_store(JobClass::Commit, move |store| store.clear_lock_loss(until))
-            .await
+        let clear = move |store: &Store| Ok(store.clear_lock_loss(until));
+        let result = self.run_on_store(JobClass::Commit, clear).await?;
+        *self.health.disk.recovery_error.lock() = result.clone().err();
+        result.map_err(to_refusal)
     }
 
     pub(crate) async fn run_catch_up(self: Arc<Self>) {

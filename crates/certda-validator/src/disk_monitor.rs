@@ -52,6 +52,8 @@ pub(crate) struct DiskMonitor {
     finished_read_count: Arc<AtomicU64>,
     /// The failed steps since the relocation last had no work, and the latest error.
     relocation_failures: Mutex<Option<(u32, Refusal)>>,
+    /// Why the latest attempt to record the end of a recovery failed.
+    pub recovery_error: Mutex<Option<StoreError>>,
 }
 
 #[derive(Default)]
@@ -186,6 +188,7 @@ impl Validator {
         ];
         let stall = stalls.into_iter().find(|(is_stalled, _)| *is_stalled);
         (write_error.or_else(|| probes.latest_error.clone()))
+            .or_else(|| self.health.disk.recovery_error.lock().clone())
             .map(DiskProblem::Refusing)
             .or(stall.map(|(_, stall)| DiskProblem::Stalled(stall)))
     }

@@ -136,6 +136,14 @@ fn a_return_from_an_empty_mount_point_or_a_copy_is_a_loss_if_that_may_have_voted
 }
 
 #[test]
+fn a_recovery_is_recorded_on_a_disk_that_has_filled_since_the_first_start() {
+    let directory = Directory::new();
+    drop(directory.open_with_recovery_file("recovery"));
+    let replace = "mkdir data; ln -s /dev/full recovery.tmp";
+    assert!(directory.is_return_a_loss("recovery", replace, true));
+}
+
+#[test]
 fn an_outdated_or_damaged_recovery_file_is_no_loss() {
     let directory = Directory::new();
     for (file_name, second) in [("outdated", 0), ("damaged", 60)] {

@@ -110,6 +110,33 @@ fn reads_of_a_stalled_directory_release_their_threads_until_it_fails() {
     scenario.wait_until_readable(&store);
 }
 
+/// A validator has 16 threads for the reads of all disks, and each caller keeps its own while it waits.
+#[test]
+#[should_panic(expected = "known issue: a slow directory holds every read thread")]
+fn known_issue_a_slow_directory_leaves_read_threads_to_other_disks() {
+    const READ_THREAD_COUNT: usize = 16;
+    let scenario = Scenario::new();
+    let store = scenario.open_store(LONG_TIMEOUT, LONG_TIMEOUT);
+    let stall = scenario.stall_lock.write();
+    scenario.lookup_count.store(0, Ordering::SeqCst);
+    let has_free_thread = thread::scope(|scope| {
+        let read_moved_block = || store.read_fragment(scenario.chain[0].header.blob_id);
+        let readers = Vec::from_iter((0..READ_THREAD_COUNT).map(|_| scope.spawn(read_moved_block)));
+        let has_free_thread = || readers.iter().any(|reader| reader.is_finished());
+        while !has_free_thread() && scenario.lookup_count.load(Ordering::SeqCst) < READ_THREAD_COUNT
+        {
+            thread::sleep(Duration::from_millis(10));
+        }
+        let has_free_thread = has_free_thread();
+        drop(stall);
+        has_free_thread
+    });
+    assert!(
+        has_free_thread,
+        "known issue: a slow directory holds every read thread"
+    );
+}
+
 #[test]
 fn a_stalled_segment_directory_does_not_block_a_start() {
     let scenario = Scenario::new();

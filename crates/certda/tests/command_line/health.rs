@@ -72,6 +72,25 @@ fn failed_storage_counts_against_the_quorum() {
     }
 }
 
+#[test]
+fn a_recovery_that_cannot_be_recorded_is_a_problem_that_names_the_file() {
+    let workspace = Workspace::with_localnet(&format!("--validators 4 {SHORT_WINDOW}"));
+    workspace.run_json("localnet kill --dir net 0");
+    let directory = workspace.resolve_path("net/validators/0");
+    std::fs::remove_dir_all(directory.join("data")).unwrap();
+    std::fs::remove_file(directory.join("validator.key.recovery")).unwrap();
+    let temporary_path = directory.join("validator.key.recovery.tmp");
+    std::os::unix::fs::symlink("/dev/full", &temporary_path).unwrap();
+    workspace.run_json("localnet start --dir net 0");
+    wait_for_log_entry(&workspace, 0, "cannot record the end of the full pass");
+    wait_for_probes(&workspace, 0, "503");
+    let problem = get_text(&get_validator(&workspace, 0), "problem");
+    assert!(problem.contains("validator.key.recovery"), "{problem}");
+
+    std::fs::remove_file(temporary_path).unwrap();
+    wait_for_probes(&workspace, 0, "200");
+}
+
 /// An ext4 image that is mounted until the drop.
 struct LoopMount(PathBuf);
 
