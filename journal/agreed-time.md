@@ -30,5 +30,5 @@ Completion forgets an expired vote by the same limit.
 
 The options were compared by argument, and by the cases in `repair_tests/clock_steps.rs`. Nothing was timed.
 
-**Cost.** After a lasting forward step of all clocks, a disk holds up to two retentions of data unless the validator restarts with a nearly full disk. After the horizon decreases, the usage
+**Cost.** After a lasting forward step of all clocks, a disk holds up to two retentions of data unless the validator restarts with a full disk. After the horizon decreases, the usage
 counters may omit the blobs that had expired and are still stored.

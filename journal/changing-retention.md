@@ -43,6 +43,9 @@ The reader then cannot tell two histories apart: in one the short certificate is
 `Pending` says that the header may be certified, and that is true in both histories: the app can post the same bytes and finish it. The cost is a wait, which ends with the longer retention or with the app's next state.
 An epoch in each lock would shorten that wait, and needs a new stored format.
 
+**Independent review.** Both arguments are agreed. A validator's end time is after the timestamp of every certificate of the amendment, unless a quorum's clocks were ahead, so no reader's expiry time follows the deletion.
+Seven processes with a liar passed a shorter retention, replaced every seat, and answered no read with `Unavailable`.
+
 ## Tests
 
 `repair_tests/retention_changes.rs` has 11 scenarios in virtual time, which catch nine mutations. Seeds 380,000 to 381,199 change the retention, and pass.

@@ -29,3 +29,5 @@ upgraded validators for a state only after 15 s.
 ## Test
 
 `a_header_that_liars_certify_late_keeps_its_blob_for_the_retention_of_that_certificate`.
+
+An independent review agreed that 0.3.0 has this fix and this test, and that only the entry in [completion.md](../completion.md) was outdated. The test checks the holders 350 s after the app's timestamp, with a retention of 300 s, after replacing every signer's disk.

@@ -20,3 +20,6 @@ If `since` lies between the dates of two certificates of one state, a stream may
 3. A resumed stream loses nothing by the choice. Its `since` is a checkpoint, and every state with any certificate from before that has been delivered.
 
 A follower that needs an exact start names a sequence.
+
+**Independent review.** Agreed. The search for the first state allows for timestamps that do not ascend, so premise 2 holds. Premise 3 is only as strong as the checkpoint, which passes a state that stays hidden until it has expired.
+That omission does not depend on the choice between two certificates.

@@ -11,6 +11,17 @@ No format changes, so it also protects the directories of 0.3.0.
 **Tried first:** logging the agreement state in each new epoch. That also covers a validator that has voted in the new epoch and stored none of its certificates, which lasts for seconds.
 But the rule that discards a clock error reads that state's epoch as "has signed in this epoch".
 
-**Cost.** At nominal load, about 12,000 small reads at a start after a lock loss. Not timed.
+**Cost.** At nominal load, about 12,000 small reads for each of up to three windows, at a start after a lock loss. Not timed.
 
 **Test.** `a_quorum_without_epoch_files_and_format_marks_keeps_its_fragments`, with a blob that no head names.
+
+## Independent review
+
+It is agreed that a validator has votes and no certificate of an epoch only for seconds. **It is refuted that nothing else remained.** Two failures showed on four processes, and both are fixed.
+
+| Failure | Cause | Fix | Test |
+|---|---|---|---|
+| The quorum still deleted a promised blob, if one earlier write was dated by clocks that were ahead | The highest timestamp was of the first epoch | The start also reads the windows before the own clock and before the store's expiry time | `a_certificate_from_clocks_that_were_ahead_does_not_hide_a_later_epoch` |
+| One bad sector failed every start after a lock loss, which 0.3.0 survived | The error of reading a certificate ended the start | The start skips an unreadable certificate | `bad_sectors_do_not_prevent_the_start_after_a_lock_loss` |
+
+The later epoch stays unknown if all three windows are unreadable or of earlier epochs. A record of each epoch in the log would end that, and needs a new stored format.

@@ -8,10 +8,11 @@ use crate::error::allow_missing;
 use crate::{Store, StoreError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use certda_core::{
-    AppId, CertificateKey, CertifiedAmendment, Epoch, EpochEndTimes, MAX_LIST_LENGTH,
+    AppId, Bucket, CertificateKey, CertifiedAmendment, Epoch, EpochEndTimes, MAX_LIST_LENGTH,
     MAX_NETWORK_FILE_BYTES, NetworkId, Parameters, SubjectHash, Timestamp,
 };
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 const EPOCH_FILE: &str = "epochs";
@@ -68,23 +69,22 @@ impl Store {
 
     /// Raises the marked epoch, which a lock loss may have taken, to that of the latest certificates.
     /// Precedes the first [`Self::mark_epoch`].
-    pub fn restore_marked_epoch(&self, parameters: &Parameters) -> Result<(), StoreError> {
-        let until = Timestamp(u64::MAX);
+    pub fn restore_marked_epoch(
+        &self,
+        parameters: &Parameters,
+        now: Timestamp,
+    ) -> Result<(), StoreError> {
         self.update_summaries()?;
-        let latest = self.read_index(|index| index.find_latest_leaf_start(until))?;
         // Votes of two epochs can have timestamps this far out of order.
-        let mut after = CertificateKey {
-            timestamp: latest - (parameters.vote_window + 2 * parameters.clock_allowance),
-            subject_hash: SubjectHash::ZERO,
-        };
+        let window = parameters.vote_window + 2 * parameters.clock_allowance;
+        // The highest timestamp may be of an earlier epoch, from clocks that were ahead.
+        let limits = [Some(Timestamp(u64::MAX)), Some(now), self.get_expiry_time()];
+        let find_start = |limit| self.read_index(|index| index.find_latest_leaf_start(limit));
+        let starts = limits.into_iter().flatten().map(find_start);
         let mut epoch = Epoch::FIRST;
-        while let keys = self.list_certificate_keys(&after, until, MAX_LIST_LENGTH)?
-            && let Some(last) = keys.last()
-        {
-            after = *last;
-            for key in &keys {
-                epoch = epoch.max(self.read_certificate(key)?.map_or(epoch, |own| own.epoch));
-            }
+        for start in starts.collect::<Result<BTreeSet<_>, _>>()? {
+            let until = Bucket::from_timestamp(start, 0).time_range().end;
+            epoch = epoch.max(self.find_highest_epoch(start - window..until)?);
         }
         let mut mark = self.mark.lock();
         if mark.epoch < epoch {
@@ -92,6 +92,23 @@ impl Store {
             self.is_schedule_stale.store(true, Ordering::Release);
         }
         Ok(())
+    }
+
+    /// Of the readable certificates in `range`. A bad sector must not prevent the start that repairs it.
+    fn find_highest_epoch(&self, range: Range<Timestamp>) -> Result<Epoch, StoreError> {
+        let mut after = CertificateKey {
+            timestamp: range.start,
+            subject_hash: SubjectHash::ZERO,
+        };
+        let mut epoch = Epoch::FIRST;
+        while let keys = self.list_certificate_keys(&after, range.end, MAX_LIST_LENGTH)?
+            && let Some(last) = keys.last()
+        {
+            after = *last;
+            let readable = (keys.iter()).filter_map(|key| self.read_certificate(key).ok()?);
+            epoch = readable.map(|own| own.epoch).fold(epoch, Epoch::max);
+        }
+        Ok(epoch)
     }
 
     /// Records that an epoch file with `epoch` is durable, and that the store has its retention schedule.

@@ -95,12 +95,15 @@ impl Validator {
         }))
     }
 
+    /// Whether the data directory has space for votes, but not for repair.
+    pub(crate) fn is_repair_paused(&self) -> bool {
+        self.store.can_append(SpaceClass::Vote) && !self.store.can_append(SpaceClass::Repair)
+    }
+
     /// What keeps the background work in the data directory from finishing, while votes continue.
     fn find_data_directory_warning(&self) -> Option<String> {
-        let is_repair_paused =
-            self.store.can_append(SpaceClass::Vote) && !self.store.can_append(SpaceClass::Repair);
         let warning = "repair is paused, so that votes keep the rest of the data directory's space";
-        (is_repair_paused.then(|| warning.to_owned()))
+        (self.is_repair_paused().then(|| warning.to_owned()))
             .or_else(|| self.health.disk.find_relocation_problem())
     }
 

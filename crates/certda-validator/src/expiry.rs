@@ -14,8 +14,6 @@ use tokio::time::Instant;
 
 /// What the round trip of a sample may add to the difference between two correct clocks.
 const MAX_SAMPLE_ERROR: Duration = Duration::from_secs(1);
-/// With less than the reciprocal of this of their data free, the disks cannot wait for a gradual deletion.
-const MIN_FREE_SPACE_DIVISOR: u64 = 10;
 
 /// A time that advances with the monotonic clock.
 #[derive(Clone, Copy)]
@@ -195,13 +193,10 @@ impl Validator {
         }
     }
 
+    /// Only a refused append counts: under wrong clocks, the end of the pace deletes everything.
     fn is_short_of_space(&self) -> bool {
-        let directories = self.store.get_directory_statistics();
-        let stored_bytes: u64 = directories.iter().map(|own| own.stored_bytes).sum();
-        let writable_bytes =
-            (directories.iter().map(|own| own.writable_bytes)).fold(0, u64::saturating_add);
         self.store.get_statistics().write_error == Some(StoreError::DiskFull)
-            || writable_bytes < stored_bytes / MIN_FREE_SPACE_DIVISOR
+            || self.is_repair_paused()
     }
 
     /// Returns the time by which the store may delete.

@@ -146,7 +146,7 @@ impl Validator {
             store.mark_lock_loss(lock_loss.insert("the operator passed --recover".to_owned()))?;
         }
         if lock_loss.is_some() {
-            store.restore_marked_epoch(network.parameters())?;
+            store.restore_marked_epoch(network.parameters(), environment.now())?;
         }
         let source = next_keys.as_deref();
         let epoch_file =

@@ -140,6 +140,53 @@ async fn a_restart_of_all_validators_while_their_clocks_are_ahead_loses_nothing(
     finish_test(&world);
 }
 
+/// Restarts each validator in turn while all clocks are ahead, on a disk of `capacity_percent` of its used bytes.
+async fn assert_kept_in_rolling_restart(capacity_percent: u64, message: &str) {
+    let world = start_custom_network(4, &[], RETENTION).await;
+    let (app, all) = (create_app(&world), world.scenario.list_honest());
+    post_sized_blobs(&world, 100, 100_000, None).await;
+    let blob_id = certify_blob(&app).await;
+    sleep(Duration::from_secs(60)).await;
+    step_all_clocks(&world, DAY).await;
+    for index in &all {
+        let disk = world.cluster.lock().get_node(*index).disk.clone();
+        disk.set_capacity(Some(count_used_bytes(&disk) * capacity_percent / 100));
+        (world.cluster.lock().get_node(*index)).stop_for(Duration::ZERO);
+        sleep(Duration::from_secs(5)).await;
+        certify_blob(&app).await;
+    }
+    step_all_clocks(&world, Duration::ZERO).await;
+    assert_eq!(list_holders(&world, blob_id).await, all, "{message}");
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nearly_full_disks_lose_nothing_in_restarts_while_the_clocks_are_ahead() {
+    assert_kept_in_rolling_restart(109, "a disk that accepts writes has deleted early").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a full disk deletes its latest blob")]
+async fn known_issue_full_disks_keep_their_latest_blob_in_restarts_while_the_clocks_are_ahead() {
+    assert_kept_in_rolling_restart(100, "known issue: a full disk deletes its latest blob").await;
+}
+
+/// The expired data fills the disk, so repair cannot wait for the pace of deletion.
+#[tokio::test(start_paused = true)]
+async fn a_nearly_full_disk_frees_expired_data_for_repair_after_downtime() {
+    let world = start_custom_network(4, &[], RETENTION).await;
+    post_sized_blobs(&world, 100, 100_000, None).await;
+    sleep(Duration::from_secs(12)).await;
+    let disk = world.cluster.lock().get_node(TARGET).disk.clone();
+    disk.set_capacity(Some(count_used_bytes(&disk) * 120 / 100));
+    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::from_secs(600));
+    sleep(Duration::from_secs(580)).await;
+    post_sized_blobs(&world, 50, 100_001, None).await;
+    sleep(Duration::from_secs(100)).await;
+    assert!(is_ready(&world), "{:?}", get_status(&world));
+    finish_test(&world);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_disk_with_room_expires_its_data_within_a_retention_after_downtime() {
     let world = start_custom_network(4, &[], Some(SHORT_RETENTION)).await;

@@ -1,5 +1,6 @@
 //! Amendments change the retention, and each certificate keeps the promise of its own epoch (V7).
 
+use super::clock_steps::{DAY, step_all_clocks};
 use super::epoch_changes::{
     V0, V1, V2, V3, change_epoch, deliver_to_seats, get_seat_status, start_epoch_network,
     wait_for_recovery,
@@ -391,12 +392,11 @@ async fn a_validator_without_its_epoch_file_and_format_mark_keeps_its_fragments(
 }
 
 /// They agree on the time in the first epoch. Only their logs show a later one.
-#[tokio::test(start_paused = true)]
-async fn a_quorum_without_epoch_files_and_format_marks_keeps_its_fragments() {
-    let world = start_with_retention(SHORT).await;
+async fn assert_kept_without_epoch_files(world: Arc<World>) {
     change_retention(&world, Some(LONG)).await;
     post_blobs(&world, 1, None).await;
-    let blob_id = world.ledger.lock().list_certifiable()[0].subject.blob_id();
+    let entry = world.ledger.lock().list_certifiable().pop().unwrap();
+    let blob_id = entry.subject.blob_id();
     sleep(Duration::from_secs(10)).await;
     stop_seat(&world, V3, 2 * MEDIUM);
     for seat in [V0, V1, V2] {
@@ -411,6 +411,20 @@ async fn a_quorum_without_epoch_files_and_format_marks_keeps_its_fragments() {
     assert_eq!(get_seat_status(&world, V0).unwrap().epoch, Epoch::FIRST);
     assert_eq!(list_holders(&world, blob_id).await, [V0, V1, V2]);
     finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quorum_without_epoch_files_and_format_marks_keeps_its_fragments() {
+    assert_kept_without_epoch_files(start_with_retention(SHORT).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_certificate_from_clocks_that_were_ahead_does_not_hide_a_later_epoch() {
+    let world = start_with_retention(SHORT).await;
+    step_all_clocks(&world, DAY).await;
+    post_blobs(&world, 1, None).await;
+    step_all_clocks(&world, Duration::ZERO).await;
+    assert_kept_without_epoch_files(world).await;
 }
 
 /// No validator has the blob. The one of epoch 1 may also have a hidden certificate of epoch 0.

@@ -1,6 +1,7 @@
 //! Copies of running directories, read errors and undetected rollbacks.
 
 use super::*;
+use crate::simulation::cluster::Loss;
 use crate::simulation::disk_check::find_absent_fragment;
 use crate::simulation::faults::{count_used_bytes, take_backup};
 use certda_store::{Disk, MemoryDisk};
@@ -152,6 +153,27 @@ async fn the_records_of_a_bad_sector_are_repaired() {
     get_disk(&world, TARGET).fail_file_reads("segment-0000000001", 4096..8192);
     sleep(Duration::from_secs(30)).await;
     assert!(is_ready(&world));
+    let entries = world.ledger.lock().list_certifiable();
+    assert_eq!(check_holders(&world, &entries).await, Ok(()));
+    finish_test(&world);
+}
+
+/// That start reads the latest certificates for their epochs.
+#[tokio::test(start_paused = true)]
+async fn bad_sectors_do_not_prevent_the_start_after_a_lock_loss() {
+    let world = start_custom_network(4, &[], None).await;
+    post_blobs(&world, 50, None).await;
+    sleep(Duration::from_secs(12)).await;
+    // This closes the first segment, so that no later start replays it.
+    restart_target(&world);
+    sleep(Duration::from_secs(1)).await;
+    assert!((world.cluster.lock()).reserve_loss(TARGET, Loss::Detected, 1));
+    let disk = get_disk(&world, TARGET);
+    disk.remove_file("format").unwrap();
+    disk.fail_file_reads("segment-0000000001", 4096..u64::MAX);
+    restart_target(&world);
+    sleep(Duration::from_secs(60)).await;
+    assert!(is_ready(&world), "{:?}", get_status(&world));
     let entries = world.ledger.lock().list_certifiable();
     assert_eq!(check_holders(&world, &entries).await, Ok(()));
     finish_test(&world);
