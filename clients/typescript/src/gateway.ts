@@ -393,7 +393,6 @@ export class GatewayClient {
     }
   }
 
-  /** Encodes after the response, so that a refusal costs no time, and from a copy that cannot change. */
   /** `send` gets the query parameter of the precondition, or an empty string. */
   async #sendState<T>(
     appId: string,
@@ -418,6 +417,7 @@ export class GatewayClient {
     }
   }
 
+  /** Encodes after the response, so that a refusal costs no time, and from a copy that cannot change. */
   async #uploadBlob(path: string, appId: string, bytes: Bytes) {
     const content = parseBytes("bytes", bytes).slice();
     const { body } = await this.#sendRequest(path, { content });

@@ -202,7 +202,13 @@ impl Driver {
 
     fn lacks_view(&self, call: &Call) -> bool {
         let (guarded, next_sequence) = (self.rounds.guarded_sequences, self.chain.next_sequence());
-        let end_index = match call.kind {
+        let end_index = match &call.kind {
+            // Another writer may have certified its block, or preempted it.
+            CallKind::Post(post)
+                if (post.precondition).lacks_required_root(self.chain.end_sequence(), guarded) =>
+            {
+                return call.index >= self.view_index;
+            }
             // Earlier calls have added states since the takeover.
             CallKind::Synchronize {
                 guards_requests: true,

@@ -21,6 +21,12 @@ pub(super) struct Precondition {
     pub is_request: bool,
 }
 
+impl Precondition {
+    pub fn lacks_required_root(&self, sequence: u64, guarded: GuardedSequences) -> bool {
+        self.is_request && self.previous_state_root.is_none() && guarded.contains(sequence)
+    }
+}
+
 /// What the writer's takeovers have shown of other writers.
 #[derive(Default)]
 pub(super) struct PreconditionChecker {
@@ -67,8 +73,12 @@ impl PreconditionChecker {
             return fail_once_marked(WriteError::Preempted);
         }
         let sequence = chain.end_sequence();
-        if post.is_request && post.previous_state_root.is_none() && guarded.contains(sequence) {
-            return fail_once_marked(WriteError::PreviousStateRootRequired { sequence });
+        if post.lacks_required_root(sequence, guarded) {
+            // The headers in the window may yet show that another writer has taken over.
+            return match chain.is_window_empty() {
+                true => fail_once_marked(WriteError::PreviousStateRootRequired { sequence }),
+                false => Ok(false),
+            };
         }
         match chain.get_last_header().zip(post.previous_state_root) {
             Some((previous, expected)) if previous.state_root != expected => {

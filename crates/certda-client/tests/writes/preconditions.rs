@@ -577,3 +577,28 @@ async fn an_operators_synchronize_refuses_no_request() {
         get_header(post_request(&writer, sequence, None).await);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_displaced_writer_repeats_a_certified_request_without_a_root() {
+    let cluster = Cluster::new();
+    let writer = cluster.open_writer();
+    writer.synchronize_requests().await.unwrap();
+    get_header(post_request(&writer, 0, None).await);
+    let header = get_header(post_request(&cluster.open_writer(), 1, Some(ROOT)).await);
+    assert_eq!(get_header(post_request(&writer, 1, None).await), header);
+}
+
+/// Block 0 ends the wait of the request before its writer has learned of the second `synchronize`.
+#[tokio::test(start_paused = true)]
+async fn a_synchronize_preempts_a_waiting_request_without_a_root() {
+    let cluster = Cluster::new();
+    let writer = cluster.open_writer();
+    writer.synchronize_requests().await.unwrap();
+    let restart = async {
+        cluster.open_writer().synchronize_requests().await.unwrap();
+        post_request(&writer, 0, None).await
+    };
+    let (waiting_result, result) = join(post_request(&writer, 1, None), restart).await;
+    assert_matches!(waiting_result, Err(WriteError::Preempted));
+    assert_eq!(get_header(result).sequence, 0);
+}
