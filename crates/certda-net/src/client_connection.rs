@@ -93,6 +93,13 @@ pub(crate) fn get_principal_key(principal: &Principal) -> Option<AppId> {
     principal.get_app_id()
 }
 
+struct RefusedAuthentication {
+    credential: IndexedCredential,
+    cause: Refusal,
+    /// That of the last call that was pending at the refusal. The cause may have ended before a later one.
+    last_request_id: Option<u64>,
+}
+
 pub(crate) struct ClientConnection {
     pub channel: Channel<PolledSocket>,
     context: Arc<PoolContext>,
@@ -100,7 +107,7 @@ pub(crate) struct ClientConnection {
     binding: ChannelBinding,
     next_authentication_id: u64,
     pending_authentications: BTreeMap<u64, IndexedCredential>,
-    refused_authentications: BTreeMap<Option<AppId>, (IndexedCredential, Refusal)>,
+    refused_authentications: BTreeMap<Option<AppId>, RefusedAuthentication>,
     /// By request id, the calls that a refused authentication has failed. Its repetition ends them.
     refused_calls: BTreeMap<u64, Option<AppId>>,
     is_authenticated: bool,
@@ -249,8 +256,8 @@ impl ClientConnection {
             (self.refused_calls).retain(|request_id, _| calls.contains_key(request_id));
             self.refused_calls.insert(request_id, key);
         } else if let Some(call) = calls.remove(&request_id) {
-            let cause = refusal.and_then(|refusal| self.explain_frame_limit(&refusal));
-            call.finish_call(cause.map_or(Ok(payload.into()), |cause| Err(cause.into())));
+            let cause = refusal.and_then(|refusal| self.explain_frame_limit(request_id, &refusal));
+            call.finish_call(cause.map_or(Ok(payload.into()), Err));
         }
         Ok(())
     }
@@ -265,7 +272,12 @@ impl ClientConnection {
         let key = get_principal_key(&credential.credential.principal);
         let error = if let Response::Refused(refusal) = response {
             let refusal = refusal.truncate_cause();
-            (self.refused_authentications).insert(key, (credential, refusal.clone()));
+            let refused = RefusedAuthentication {
+                credential,
+                cause: refusal.clone(),
+                last_request_id: calls.keys().next_back().copied(),
+            };
+            self.refused_authentications.insert(key, refused);
             refusal.into()
         } else {
             self.refused_authentications.remove(&key);
@@ -286,25 +298,31 @@ impl ClientConnection {
 
     /// The cause of a refusal may have ended. Returns false if no authentication of `key` was refused.
     fn repeat_authentication(&mut self, key: Option<AppId>, queue: &mut SendQueue) -> bool {
-        let Some((credential, _)) = self.refused_authentications.get(&key) else {
+        let Some(refused) = self.refused_authentications.get(&key) else {
             return false;
         };
         let mut pending = self.pending_authentications.values();
         if !pending.any(|other| get_principal_key(&other.credential.principal) == key) {
-            self.queue_authentication(credential.clone(), queue);
+            self.queue_authentication(refused.credential.clone(), queue);
         }
         true
     }
 
     /// Why the connection has the frame limit of an anonymous one. The frame's app is unknown here,
     /// so only a reason that all refused authentications share is its cause.
-    fn explain_frame_limit(&self, refusal: &Refusal) -> Option<Refusal> {
-        let mut causes = (self.refused_authentications.values()).map(|(_, cause)| cause);
-        let first = causes.next()?;
-        (matches!(refusal, Refusal::FrameTooLarge { .. })
-            && !self.is_authenticated
-            && causes.all(|cause| cause.reason_code() == first.reason_code()))
-        .then(|| first.clone())
+    /// The validator closes the connection, so a repeated call follows a new authentication.
+    fn explain_frame_limit(&self, request_id: u64, refusal: &Refusal) -> Option<CallError> {
+        if self.is_authenticated || !matches!(refusal, Refusal::FrameTooLarge { .. }) {
+            return None;
+        }
+        let mut refused = self.refused_authentications.values();
+        if (refused.clone()).any(|refused| refused.last_request_id < Some(request_id)) {
+            let cause = "the request followed a refused authentication; repeat it".to_owned();
+            return Some(CallError::Unreachable { cause });
+        }
+        let first = &refused.next()?.cause;
+        (refused.all(|other| other.cause.reason_code() == first.reason_code()))
+            .then(|| first.clone().into())
     }
 }
 

@@ -185,6 +185,26 @@ async fn call_reports_why_its_authentication_was_refused() {
     assert_eq!(pool.call(VALIDATOR, &request).await, Ok(Response::Done));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_large_call_reports_only_a_refusal_that_arrived_after_it_began() {
+    let fixture = Fixture::start();
+    let pool = fixture.create_pool();
+    let credential = fixture.create_credential(0, &Ed25519SecretKey::from_seed([7; 32]));
+    let (app_id, request) = (credential.key.app_id(), create_app_request(&credential));
+    let refused = Err(Refusal::InvalidGrant { app_id }.into());
+    pool.add_credential(credential);
+    assert_eq!(pool.call(VALIDATOR, &request).await, refused);
+    let large_request = create_echo_request(MAX_FRAME_BYTES).0;
+    let mut result = pool.call(VALIDATOR, &large_request).await;
+    assert_ne!(result, refused);
+    // The call that opens the next connection gets the current cause.
+    while matches!(result, Err(CallError::Unreachable { .. })) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        result = pool.call(VALIDATOR, &large_request).await;
+    }
+    assert_eq!(result, refused);
+}
+
 #[tokio::test]
 async fn temporarily_refused_authentication_is_repeated() {
     let fixture = Fixture::start();
