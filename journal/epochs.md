@@ -29,7 +29,7 @@ Each validator keeps two values for the next amendment: `current_attempt`, which
 | | Rule |
 |---|---|
 | **A1** | A *draft* is an amendment and an *attempt*, which is the time at which the draft was made. Anyone can make one. A retry is the same amendment with a later attempt. |
-| **A2** | On its operator's command, a validator *approves* a draft if the attempt is above `current_attempt` and at most `clock_allowance` ahead of its clock (unless f + 1 seats report that they have approved this draft), if `lock` is none or for the same amendment, and if H7 allows it. It sets `current_attempt` to the attempt. q approvals of one draft are a *prepare certificate*. Repeating the command returns the stored approval, unless its attempt has been closed since. |
+| **A2** | On its operator's command, a validator *approves* a draft if the attempt is above `current_attempt` and at most `clock_allowance` ahead of its clock, if `lock` is none or for the same amendment, and if H7 allows it. It sets `current_attempt` to the attempt. q approvals of one draft are a *prepare certificate*. Repeating the command returns the stored approval, unless its attempt has been closed since. |
 | **A3** | Given a prepare certificate whose attempt is at least `current_attempt`, a validator makes it its `lock`, sets `current_attempt` to its attempt, and signs a *commit*. This needs no operator. A commit is a vote under S4: it has a timestamp in the vote window, and q commits with one attempt and one timestamp certify the amendment. |
 | **A4** | Given a prepare certificate whose attempt is below `current_attempt`, a validator signs nothing. If the certificate is for another amendment than `lock`, and of a higher attempt, it clears `lock`. Otherwise it ignores it. |
 | **A5** | On its operator's command, a validator *withdraws*: it raises `current_attempt` to its clock plus twice `clock_allowance` and 1 ms, which is above every attempt approved so far. If a change is stuck, all operators withdraw, wait three times `clock_allowance`, and then approve a new draft of the highest lock's amendment, or of any amendment if there is no lock. No liar can make that attempt fail. |

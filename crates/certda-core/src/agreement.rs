@@ -19,8 +19,6 @@ pub struct SeatReport {
     pub is_ready: bool,
     /// The difference between its clock and the deciding validator's.
     pub clock_difference: Duration,
-    /// The draft that its operator has approved last.
-    pub approval: Option<DraftId>,
     /// Whether it holds the keys that the draft in question gives its seat, and so would keep its data.
     pub has_new_keys: bool,
 }
@@ -125,11 +123,8 @@ impl AgreementState {
             });
         }
         let latest_attempt = now + network.parameters().clock_allowance;
-        // Then a correct validator has approved it, so this approval opens no new attempt.
-        let id = Some(draft.compute_id());
-        let is_opened = reports.count_answers(|report| report.approval == id)
-            > network.thresholds().max_faulty();
-        if attempt > latest_attempt && !is_opened {
+        // Whoever else has approved it: after a loss, A6 closes no later attempt.
+        if attempt > latest_attempt {
             return Err(AgreementError::FutureAttempt {
                 delay: attempt.duration_since(latest_attempt),
             });

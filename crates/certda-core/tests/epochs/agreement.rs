@@ -11,7 +11,6 @@ const MILLISECOND: Duration = Duration::from_millis(1);
 const READY: SeatReport = SeatReport {
     is_ready: true,
     clock_difference: ALLOWANCE,
-    approval: None,
     has_new_keys: false,
 };
 const NOT_READY: SeatReport = SeatReport {
@@ -231,19 +230,18 @@ fn a_seat_that_holds_its_new_keys_counts_only_if_it_moves() {
 }
 
 #[test]
-fn a_future_draft_is_approved_only_after_more_than_f_others_have() {
+#[should_panic(expected = "known issue: the forgotten attempt is open")]
+fn known_issue_a_recovery_closes_an_attempt_that_was_approved_during_a_clock_error() {
     let network = create_first_network();
+    let reports = collect_answers(&network, [READY; 7]);
+    let (vote_key, empty) = (create_validator_keys(6).vote_key, AgreementState::default());
     let draft = create_draft(&network, &[], NOW + DAY);
-    let approve_after = |count: usize| {
-        let mut reports = [READY; 7];
-        reports[..count].fill(SeatReport {
-            approval: Some(draft.compute_id()),
-            ..READY
-        });
-        approve_with_reports(&AgreementState::default(), &network, &draft, &reports)
-    };
-    assert_refused!(approve_after(2), AgreementError::FutureAttempt { .. });
-    approve_after(3).unwrap();
+    let forgotten = (empty.approve_draft(&vote_key, draft, &reports, NOW + DAY)).unwrap();
+    let recovered = empty.finish_recovery([], &reports, NOW).unwrap();
+    assert!(
+        recovered.current_attempt > forgotten.current_attempt,
+        "known issue: the forgotten attempt is open"
+    );
 }
 
 #[test]

@@ -159,7 +159,6 @@ impl Validator {
             let report = SeatReport {
                 is_ready: status.is_ready_and_healthy(),
                 clock_difference,
-                approval: status.agreement.approval,
                 has_new_keys: match changes.iter().find(|change| change.seat == seat) {
                     Some(change) => self.is_rotation(change).await,
                     None => false,

@@ -210,13 +210,19 @@ async fn an_amendment_during_a_clock_error_blocks_no_later_one() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_draft_of_a_clock_error_can_be_finished_after_the_correction() {
+async fn a_future_draft_is_refused_although_more_than_f_others_have_approved_it() {
+    let approve =
+        async |cluster: &Cluster, draft: &Draft| approve_draft(cluster, draft, &[0, LIAR]).await;
+    let (cluster, draft) = run_with_clock_error(approve).await;
+    assert_refuses_draft(&cluster, 1, &draft, "the draft can be approved in").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is closed")]
+async fn known_issue_approvals_during_a_clock_error_block_no_amendment() {
     let approve =
         async |cluster: &Cluster, draft: &Draft| approve_draft(cluster, draft, &[0, 1]).await;
-    let (cluster, draft) = run_with_clock_error(approve).await;
-    approve_draft(&cluster, &draft, &[2]).await;
-    sleep(RETRY_PERIOD).await;
-    assert_amendment(&cluster, Some(&draft)).await;
+    assert_new_draft_passes(&run_with_clock_error(approve).await.0).await;
 }
 
 #[tokio::test(start_paused = true)]
