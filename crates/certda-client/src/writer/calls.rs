@@ -162,6 +162,10 @@ impl Calls {
     pub fn fail_call(&mut self, index: u64, error: &WriteError) {
         let sequence = self.find_call(index).and_then(|call| call.sequence);
         self.fail_calls(error, |call| call.index == index);
+        if let (WriteError::Preempted, Some(_)) = (error, sequence) {
+            // They were sent in an earlier round too, and no timeout has passed.
+            self.fail_calls(error, |call| call.is_sent && call.sequence > sequence);
+        }
         self.refuse_later_calls(sequence.filter(|_| error.is_retryable()));
     }
 

@@ -602,3 +602,15 @@ async fn a_synchronize_preempts_a_waiting_request_without_a_root() {
     assert_matches!(waiting_result, Err(WriteError::Preempted));
     assert_eq!(get_header(result).sequence, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn every_sent_post_of_a_displaced_writer_is_preempted() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster).await;
+    let posts = [1, 2, 3].map(|sequence| writer.begin_post(sequence));
+    cluster.open_writer().synchronize().await.unwrap();
+    let posts = posts.map(|post| post.post_block(create_block(1), ROOT));
+    for result in futures::future::join_all(posts).await {
+        assert_matches!(result, Err(WriteError::Preempted));
+    }
+}
