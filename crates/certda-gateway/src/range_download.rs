@@ -7,6 +7,7 @@ use crate::budget::{Reservation, attach_guard};
 use crate::context::GatewayContext;
 use crate::download::MIN_SEND_DURATION;
 use crate::error::{ApiError, ErrorBody, Reason};
+use crate::routes::confirm_expiry;
 use crate::write_budget::MAX_SMALL_BODY_BYTES;
 use axum::body::Body;
 use bytes::Bytes;
@@ -104,7 +105,14 @@ pub async fn start_range_download(
 
 impl RangeDownload {
     async fn send_range(mut self) {
-        let (kind, payload) = match self.run_turns().await {
+        let result = match self.run_turns().await {
+            Err(Stop::Failed(error)) => {
+                let error = confirm_expiry(&self.context, self.app_id, self.options.from, error);
+                Err(Stop::Failed(error.await))
+            }
+            result => result,
+        };
+        let (kind, payload) = match result {
             Ok(()) => (FrameKind::End, Vec::new()),
             Err(Stop::Failed(error)) if self.has_frame => {
                 let body = serde_json::json!(ErrorBody::from(error));

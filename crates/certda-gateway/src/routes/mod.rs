@@ -20,6 +20,7 @@ mod writes;
 pub use alt_da_commitment::parse_commitment;
 pub use events::{EVENT_STREAM_TYPE, parse_event_cursor};
 pub use openapi::generate_openapi;
+pub use reads::confirm_expiry;
 
 use crate::context::GatewayContext;
 use crate::error::{ApiError, ErrorBody, Reason};

@@ -97,23 +97,35 @@ fn create_unfinished_error() -> ApiError {
     )
 }
 
-/// A sequence is reported as expired only with a certificate at or above it, since a reader then skips it.
 pub(super) async fn find_retained_state(
     context: &GatewayContext,
     app_id: AppId,
     sequence: u64,
     wait: Duration,
 ) -> Result<Verified<Certificate>, ApiError> {
-    let error = match context.find_state(app_id, sequence, wait).await {
-        Err(error) if error.reason == Reason::Expired => error,
-        result => return result,
-    };
+    match context.find_state(app_id, sequence, wait).await {
+        Err(error) => Err(confirm_expiry(context, app_id, sequence, error).await),
+        result => result,
+    }
+}
+
+/// A sequence is reported as expired only with a certificate at or above it, since a reader then skips it.
+/// Returns any other `error` unchanged.
+pub async fn confirm_expiry(
+    context: &GatewayContext,
+    app_id: AppId,
+    sequence: u64,
+    error: ApiError,
+) -> ApiError {
+    if error.reason != Reason::Expired {
+        return error;
+    }
     let skip = async |reader: Reader| reader.skip_expired_states(app_id, sequence).await;
-    Err(match context.run_lookup(skip).await {
+    match context.run_lookup(skip).await {
         Ok(next_sequence) if next_sequence > sequence => error.with_next_sequence(next_sequence),
         Err(error) if error.reason != Reason::Expired => error,
         _ => create_unfinished_error(),
-    })
+    }
 }
 
 /// Tells the reader of the expired block of a certified `sequence` where to continue.

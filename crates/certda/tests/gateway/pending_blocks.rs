@@ -215,7 +215,7 @@ async fn a_locked_header_that_outlasts_the_retention_reads_as_pending() {
         .iter()
         .find(|own| **own != app_id.to_string())
         .unwrap();
-    for route in ["blocks/0", "states/0", "head"] {
+    for route in ["blocks/0", "states/0", "head", "blocks?from=0"] {
         wait_until("the header to expire", async || {
             // A validator's expiry time advances with new certificates.
             let path = format!("/v1/apps/{other_app_id}/blobs");
