@@ -20,3 +20,6 @@ This is the known bound for Byzantine agreement in two steps: with n = 3f + 1, t
 Without a retention it lasts until the validator answers or is replaced, or the app posts the block.
 
 **Tests.** `with_a_fast_quorum_a_takeover_beside_a_silent_validator_needs_the_bytes` and `with_a_fast_quorum_a_takeover_beside_a_silent_validator_waits_only_until_the_expiry`.
+
+**Review.** An independent review agreed with the premises and the argument. It also tried to let V3 give up its lock in run B2, once V0 and V1 have voted for the rival.
+V3 cannot tell that run from one in which V0 is the liar and H has a hidden certificate from V0, V2 and V3.

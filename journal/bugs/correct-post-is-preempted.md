@@ -32,3 +32,9 @@ That test and four siblings then passed 320 runs, 24 at a time, on 32 cores with
 
 **Tests.** In `writes/preconditions.rs`: `a_post_after_its_writers_synchronize_succeeds_after_a_backoff`, `a_new_writers_post_after_a_synchronize_*`, `a_mark_from_a_fast_clock_*`,
 `a_prompt_post_is_preempted_by_a_synchronize_on_another_clock`, `a_slow_upload_that_begins_after_*`, `a_mark_without_an_age_*` and `one_false_age_*`.
+
+**Review.** An independent review agreed that one response cannot tell the two cases apart, and so that a path whose responses always take over 1 s has no fix. It refuted the claim for a single slow response.
+The validators still know the age, so a writer could ask again before it preempts a post that falls between the two bounds. That is not built, since the retry costs about the same.
+
+It also found the list of escapes too short. A quorum of promises shares only f + 1 validators with the mark's quorum, so one restarted or Byzantine validator can leave fewer than f + 1 ages.
+Dating such a mark at the present would close that, at the cost of more false preemptions. The required `previous_state_root` already limits the effect to that of a delayed request.

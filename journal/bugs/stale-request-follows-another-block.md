@@ -24,3 +24,6 @@ A displaced writer learns the range from the refusal of its old round. The range
 **Cost.** A program that calls the gateway's `synchronize` and omits the parameter gets 428. A gateway's `synchronize`, and a new writer's takeover within the range, take one more round trip.
 
 **Tests.** `a_request_in_transit_follows_no_block_of_a_synchronized_app` on real gateways, `requests_need_a_root_*` and the three after it in `writes/preconditions.rs`, and "continues a chain through another gateway" in the TypeScript client.
+
+**Review.** An independent review agreed with what remains, given that a request names no run of its app. A token from `synchronize` in each request would remove that premise, and is a change of the interface.
+Its test sent about 7,400 delayed requests to three gateways under kills, pauses and stalled links, and none followed another block. It found [one regression](displaced-gateway-refuses-a-repeat.md).

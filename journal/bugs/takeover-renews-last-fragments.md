@@ -18,3 +18,6 @@
 
 **Tests.** `retries_do_not_renew_the_last_fragment_of_a_blob_beside_a_silent_validator`, `a_chain_continues_beside_the_last_fragments_of_an_expired_intent`, and the model's `the_last_fragments_of_a_blob_block_no_takeover_beside_a_silent_validator`.
 The model assumes that a fragment which nobody renews expires, and the first test checks that the writer renews none.
+
+**Review.** An independent review agreed that this cannot drop an acknowledged block: the age of a fragment never replaces the q reports without a binding lock.
+The model passes its scenario only by the new assumption, so the evidence for the fix is the simulation's test.
