@@ -65,7 +65,7 @@ An amendment's identity is its hash, whatever the attempt and the signers of its
 | **H4** | A reader counts q answers of one epoch, each from that epoch's identity key. If any answer proves a later epoch, it moves there and starts again. Clients store their epoch, and never go back. |
 | **H5** | A state certificate of the current or the previous epoch is accepted as a head, as today. An older one is accepted only if f + 1 validators of the current epoch report that header **as their head**. A lock is no confirmation. This applies to validators, readers and writers, and to every path that can move a head: submission, catch-up, repair, completion, a mark, and a proposal's predecessor. |
 | **H6** | An answer whose head for an app is not accepted, and is above the highest accepted one, does not count for that app: not in a full pass, a takeover, a read, or the omission of an intent or a lock. A recovering validator that therefore has fewer than 2f + 1 answers for an app is *suspended* for it: it casts no vote and gives no counted answer there, and keeps asking. Other apps are unaffected. A suspension delays `ready` by at most 60 s, like an undecided blob, and then shows in the status and in `network approve`. |
-| **H7** | A validator approves an amendment only if the seats whose address it names or whose keys it changes, unless their validator has just confirmed that it holds the new ones, and the seats that have not just reported `ready` and healthy in the current epoch, are together at most f. The check is skipped for an amendment that changes no seat's keys or address, and for that of its `lock`, since A2 leaves it no other. The default is one seat for each amendment. |
+| **H7** | A validator approves an amendment only if the seats whose address in its file it changes or whose keys it changes, unless their validator has just confirmed that it holds the new ones, and the seats that have not just reported `ready` and healthy in the current epoch, are together at most f. The check is skipped for an amendment that changes no seat's keys or address, and for that of its `lock`, since A2 leaves it no other. The default is one seat for each amendment. |
 | **H8** | Any other old certificate from a validator is stored, or reported by a reader, only if f + 1 validators of the current epoch store one **with that subject and timestamp**. Equal bucket summaries confirm a whole bucket. A state is also confirmed by the hashes from an accepted head, an invalid encoding by its proof, and `last_expired` by f + 1 answers that reach its sequence. A peer that lists an unconfirmed certificate does not count in a full comparison, unless that has expired, is above the accepted head (H6), or a later one for its subject is stored. No old certificate is taken from an app. *Not modelled, and since [made stricter](old-certificate-times.md)* |
 | **H9** | A writer keeps its round, its headers and every **completed** quorum across an epoch change. It discards all partial counts, and repeats the current step. `fast_quorum` answers, and q confirmations, are of one epoch. So are all the inputs of one decision of a takeover: the q promises, those of them that reach the drop threshold, the holders of a lock, and the validators without a fragment (S16). The omission of an intent counts peers in the validator's own epoch. |
 

@@ -5,7 +5,7 @@ A drafter with such a file made a draft that showed only a new retention, moved 
 
 **Cause.** An amendment held the address of every seat, copied from the drafter's file, and applying it assigned all of them. `keygen validator --seat` copied an address in the same way. H7 counted a moved seat as available.
 
-**Fix.** An empty address in an amendment keeps the seat's address, and a draft has empty ones except where its author names one. The review lists every named address. H7 counts each moved seat among the f.
+**Fix.** An empty address in an amendment keeps the seat's address, and a draft has empty ones except where its author names one. The review lists every named address. H7 counts each moved seat among the f, [unless the approver has that address already](locked-draft-blocks-epoch-after-upgrade.md).
 
 | Option, not built | Why not |
 |---|---|

@@ -11,4 +11,6 @@ These runs give a reader the same answers:
 So a reader could count a replaced key's proof only if f + 1 validators report one, and the app chooses how many see both rivals. That rule would catch only a careless app. It would also accuse for ever every app
 whose thief equivocated before the delegation. No state is forked in either run, and the validators' locks stay.
 
+**Review.** An independent review agrees: under the first premise an app can always claim a theft, so a kept proof could be shown, but could not be a finding.
+
 **Test.** `known_issue_an_equivocation_proof_outlasts_a_delegation`.

@@ -14,7 +14,7 @@ Its f + 1 reports show one correct validator with that attempt, and it takes f +
 
 **Cost.** A draft that more than f have approved during a clock error [blocks its epoch](clock-error-blocks-later-amendments.md) for the size of the error, as in 0.3.0.
 
-**What remains.** If V1 itself approves with a clock that is ahead, and loses its disk before that attempt's time, the same steps fork the epoch, also in 0.3.0. The loss may follow the correction.
+**What remains.** If V1 itself approves with a clock that is ahead, and loses its disk before that attempt's time, the same steps fork the epoch. The rules of 0.3.0 are the same there. The loss may follow the correction.
 Only V0 then reports the attempt. If a recovery adopted one peer's attempt, a liar could exclude every recovered validator from all amendments.
 A fix needs approvals that a recovery can void at a quorum, which changes the prepare certificate, and was not built. The runbook delays such a recovery.
 

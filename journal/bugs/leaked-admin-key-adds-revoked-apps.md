@@ -23,4 +23,8 @@ With V0 recovering, these two runs give it the same answers:
 In the first run V0 must keep the lock, or it can vote for a rival after the revival. Telling the runs apart needs an amendment that lists every admitted app, which changes its format,
 and still lets the thief add apps before the draft. The invented apps now stay on that one validator, and on those that later recover from it.
 
+**Review.** An independent review agrees that the two runs cannot be told apart with f liars. Dropping the app and asking again at its revival is no way out, since successive recoveries would drop every copy of the lock.
+The harm could be bounded, though: an app that 2f + 1 peers deny has no certificate, so a validator could delete it whenever fewer than f peers lie or are silent. That was not built.
+A validator that had missed such an app still repaired its blobs, in a test with real processes.
+
 **Tests.** `a_leaked_earlier_admin_key_adds_no_app_to_an_intact_validator`, and `known_issue_a_leaked_earlier_admin_key_adds_revoked_apps_during_a_recovery`.

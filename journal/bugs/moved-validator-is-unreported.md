@@ -24,4 +24,8 @@ An error now prints details only with the index of the validator that they belon
 
 **What remains.** `accepts_writes` is `false` although a writer with the new file gets the vote. An old address in a writer's file alone shows only to that writer, and to `certda status` with its file.
 
+**Review.** An independent review agrees that no single `accepts_writes` is right for two different files, but not that the detection must be this slow.
+Liars delay a peer's round only because its clock monitor awaits each query in turn. With concurrent queries, the bound would be 5 rounds at 100 validators instead of 10. That was not built,
+and `known_issue_an_unreachable_validator_is_detected_as_soon_in_a_large_network` shows it.
+
 **Tests.** `a_moved_validator_counts_against_the_quorum_until_its_peers_have_its_address`, `only_a_running_peer_with_one_failed_direction_is_reported`, `silent_liars_do_not_make_a_validator_report_itself_as_unreachable`, `details_are_shown_with_their_own_validator`.

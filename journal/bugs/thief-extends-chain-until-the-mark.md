@@ -15,4 +15,8 @@ The first run obliges the writer to finish the header. Waiting for V0 would bloc
 
 **What bounds it.** The thief could have certified the same headers until the delegation. `synchronize` lists them as `inherited_sequences`, and the runbook runs it at once.
 
+**Review.** An independent review agrees for the present messages, but not that no fix exists. The two runs look alike only because validators answer `Prepare` without a signature.
+If a confirmed intent carried q signed answers, the thief could make none after the delegation had reached a quorum, and V1 could prove the first run.
+That adds a signature and an aggregate verification to every write on every validator, and changes the stored intents. It was not built.
+
 **Test.** `known_issue_a_thief_is_harmless_before_the_mark`.

@@ -9,4 +9,7 @@ A seat that lies is faulty already, and stays one faulty seat. An amendment of s
 
 **Cost.** One more request. An operator who deletes the next key between the last approval and the certificate loses the seat, and H7 has not reserved for that.
 
+**Review.** An independent review agrees. The new identity key signs the vote key, so a confirmation covers both, and H7 has no part in the choice of one amendment for each epoch.
+With one of four validators down, a test rotated the other three in turn. Another key in the next key file was refused, and the fourth validator followed when it returned.
+
 **Tests.** `a_key_is_rotated_while_another_validator_is_down`, `a_seat_that_holds_its_new_keys_counts_only_if_it_moves`.

@@ -348,9 +348,12 @@ fn check_available_seats(
     let network = reports.network();
     let is_rotation =
         |seat: &_| (reports.answers().get(seat)).is_some_and(|report| report.has_new_keys);
+    // A seat's report came from the address that `network` has for it.
+    let moves = (amendment.list_moves())
+        .filter(|(seat, address)| network.validators()[seat.to_usize()].address != *address);
     let changed_seats: BTreeSet<_> = (amendment.seat_changes.iter().map(|change| change.seat))
         .filter(|seat| !is_rotation(seat))
-        .chain(amendment.list_moves().map(|(seat, _)| seat))
+        .chain(moves.map(|(seat, _)| seat))
         .collect();
     if changed_seats.is_empty() {
         return Ok(());

@@ -189,6 +189,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: liars delay the detection")]
+    fn known_issue_an_unreachable_validator_is_detected_as_soon_in_a_large_network() {
+        let [small_count, large_count] = [4, 100].map(|validator_count| {
+            compute_max_silent_rounds(Thresholds::new(validator_count).unwrap(), ROUND_DURATION)
+        });
+        assert_eq!(
+            small_count, large_count,
+            "known issue: liars delay the detection"
+        );
+    }
+
+    #[test]
     fn only_clocks_outside_the_writers_window_refuse() {
         for (offsets_s, expected) in [
             (&[0, 0, 0, 0, 0, 4, -1][..], (0, 0)),

@@ -213,6 +213,16 @@ fn a_moved_seat_counts_as_unavailable() {
 }
 
 #[test]
+fn a_draft_that_names_every_present_address_moves_no_seat() {
+    let network = create_first_network();
+    let draft = Draft {
+        amendment: create_addressed_replacement(&network, &[(0, 10)]),
+        attempt: NOW,
+    };
+    approve_draft(&AgreementState::default(), &network, &draft).unwrap();
+}
+
+#[test]
 fn a_seat_that_holds_its_new_keys_counts_only_if_it_moves() {
     let (network, state) = (create_first_network(), AgreementState::default());
     let rotating = SeatReport {
