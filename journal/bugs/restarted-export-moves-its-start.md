@@ -12,6 +12,9 @@ until some run has turned it into sequences. Only the local clock is known then,
 An independent review showed two gaps in that. A run for another app cleared the field, and a refused `--since` in the future kept a later run from setting it.
 The field now holds the earliest time, and stays until every selected app has its start.
 
+A second review showed that a failed first run without `--since` recorded nothing, and that a later `--from` ignored the field. Such a run now stores its first sequence in `unresolved_from`.
+A later run for the same apps starts at the lowest of the three.
+
 **Cost.** An export without a block can no longer be moved forward with `--from`. That takes another directory.
 
-**Tests.** `a_later_run_does_not_move_the_start_of_an_export` and `neither_a_refused_run_nor_another_app_moves_an_unresolved_start`.
+**Tests.** `a_later_run_does_not_move_the_start_of_an_export`, `a_first_run_that_reads_no_head_sets_the_start_of_its_own_app` and `neither_a_refused_run_nor_another_app_moves_an_unresolved_start`.

@@ -264,6 +264,36 @@ fn neither_a_refused_run_nor_another_app_moves_an_unresolved_start() {
 }
 
 #[test]
+fn a_first_run_that_reads_no_head_sets_the_start_of_its_own_app() {
+    let workspace = Workspace::with_localnet("--apps 2");
+    let other_app = workspace.run_json("app show --app-dir net/apps/app-1");
+    let selection = format!("--app-id {}", workspace.get_app_id());
+    let other_selection = format!("--app-id {}", get_text(&other_app, "app_id"));
+    let cases = [
+        (selection.clone(), "--since 1ms", 0),
+        (format!("{selection} --from 1"), "--from 2", 1),
+        (format!("{selection} --since 1h"), "--from 2", 0),
+        ("--all".to_owned(), "--from 2", 0),
+        (other_selection, "--from 2", 2),
+    ];
+    let run_replay = |index: usize, flags: String, exit_code| {
+        let replay = format!("audit replay --output-dir export-{index} {flags}");
+        assert_exit_code(&workspace.run_command(&replay), exit_code);
+    };
+    post_blocks(&workspace, 0..3);
+    workspace.run_json("localnet pause --dir net 0 1");
+    for (index, (first_flags, ..)) in cases.iter().enumerate() {
+        run_replay(index, format!("{first_flags} --timeout 100ms"), 3);
+    }
+    workspace.run_json("localnet resume --dir net 0 1");
+    for (index, (_, later_flags, first_sequence)) in cases.into_iter().enumerate() {
+        let replay = format!("audit replay --output-dir export-{index} {selection} {later_flags}");
+        let block_count = &workspace.run_json(&replay)["block_count"];
+        assert_eq!(*block_count, 3 - first_sequence, "case {index}");
+    }
+}
+
+#[test]
 fn a_signal_ends_a_replay_whose_output_is_full() {
     let workspace = Workspace::with_localnet("--apps 1");
     post_blocks(&workspace, 0..1);

@@ -58,8 +58,8 @@ impl AppSelector {
         }
     }
 
-    /// Also returns the validators' time. With `--follow`, it waits through an outage. `--since` names
-    /// no later time than `max_since`.
+    /// Also returns the validators' time. With `--follow`, it waits through an outage. No app starts
+    /// after `max_since`.
     pub async fn select_apps(
         &mut self,
         arguments: &ReplayArguments,
@@ -87,6 +87,7 @@ impl AppSelector {
     ) -> Result<(Vec<SelectedApp>, Timestamp)> {
         let time =
             (self.reader.get_validator_time().await).context("cannot read the validators' time")?;
+        self.since = max_since;
         if let Some(since) = arguments.since {
             let since = since.resolve_time(time - started_at.elapsed());
             if since > time + self.reader.client().network.parameters().clock_allowance {

@@ -56,6 +56,13 @@ pub struct PartLimits {
     part_duration: Duration,
 }
 
+/// Where earlier runs were asked to start, if they ended before they had recorded their requests.
+#[derive(Clone, Copy, Default)]
+pub struct UnresolvedStart {
+    pub since: Option<Timestamp>,
+    pub from: Option<u64>,
+}
+
 pub struct Export {
     directory: PathBuf,
     /// Precedes `_directory_lock`, so that it is removed before another replay can start.
@@ -125,22 +132,29 @@ impl Export {
     /// Durably records that the run for `app_ids`, or for all apps if it is empty, has not read their heads, so that
     /// a kill at any later time leaves them unverified. A refused range records nothing. `since` is by the local clock.
     ///
-    /// Returns the earliest `since` of earlier runs that have not recorded their requests, unless all of this run's apps have one.
+    /// Returns the start of earlier runs, if they have left one of this run's apps without a request.
     pub async fn begin_run(
         &mut self,
         app_ids: &[AppId],
         from: Option<Start>,
         to: Option<u64>,
         since: Option<Timestamp>,
-    ) -> Result<Option<Timestamp>> {
+    ) -> Result<UnresolvedStart> {
         self.check_range(app_ids, from, to)?;
-        let has_requests = match app_ids {
-            [] => self.position.has_all_apps,
-            _ => (app_ids.iter()).all(|app_id| self.position.requests.contains_key(app_id)),
-        };
-        let earlier_since = self.position.unresolved_since.filter(|_| !has_requests);
-        if !has_requests {
-            self.position.unresolved_since = earlier_since.into_iter().chain(since).min();
+        let position = &mut self.position;
+        let mut new_ids = (app_ids.iter()).filter(|id| !position.requests.contains_key(id));
+        let mut earlier = UnresolvedStart::default();
+        if new_ids.clone().next().is_some() || (app_ids.is_empty() && !position.has_all_apps) {
+            let was_selected = app_ids.is_empty()
+                || position.has_unlisted_apps
+                || new_ids.any(|id| position.unknown_end_apps.contains(id));
+            if was_selected {
+                (earlier.since, earlier.from) =
+                    (position.unresolved_since, position.unresolved_from);
+            }
+            let from = (since.is_none()).then(|| from.and_then(Start::get_sequence).unwrap_or(0));
+            position.unresolved_since = position.unresolved_since.into_iter().chain(since).min();
+            position.unresolved_from = position.unresolved_from.into_iter().chain(from).min();
         }
         (app_ids.iter()).for_each(|app_id| self.set_unknown_end(*app_id, true));
         self.position.has_unlisted_apps |= app_ids.is_empty();
@@ -155,7 +169,7 @@ impl Export {
             )
         })?;
         self.run_lock = Some(run_lock);
-        Ok(earlier_since)
+        Ok(earlier)
     }
 
     /// An export has no gaps, so `from` must lie within it, and `to` cannot precede it. With
@@ -236,11 +250,12 @@ impl Export {
     }
 
     /// Has no effect until every app that any run has selected has a request.
-    pub fn clear_unresolved_since(&mut self) {
+    pub fn clear_unresolved_start(&mut self) {
         let position = &mut self.position;
         let has_request = |app_id| position.requests.contains_key(app_id);
         if !position.has_unlisted_apps && position.unknown_end_apps.iter().all(has_request) {
             self.has_changed |= position.unresolved_since.take().is_some();
+            self.has_changed |= position.unresolved_from.take().is_some();
         }
     }
 

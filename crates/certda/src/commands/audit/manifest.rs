@@ -58,6 +58,9 @@ pub struct ExportPosition {
     /// The time that `--since` named by the local clock, in a run that has not recorded its requests.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unresolved_since: Option<Timestamp>,
+    /// The lowest first sequence of such runs without `--since`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unresolved_from: Option<u64>,
 }
 
 /// The blocks of one app that a replay was asked for.

@@ -6,7 +6,7 @@ use super::coverage::{
     AppCoverage, UnverifiedState, check_no_unverified_states, check_range_exists,
 };
 use super::expiry::{MissedBlocks, Start, check_no_missed_blocks, count_missed_blocks};
-use super::export::{Export, get_sequence};
+use super::export::{Export, UnresolvedStart, get_sequence};
 use super::manifest::{AppExport, AppFileNames, AppRequest, SequenceRange};
 use super::replay_arguments::ReplayArguments;
 use super::signals::listen_for_signals;
@@ -87,6 +87,7 @@ struct Replay {
     reader: Reader,
     auditor: Auditor,
     export: Option<Export>,
+    earlier_start: UnresolvedStart,
     events: SelectAll<BoxStream<'static, Event>>,
     /// Apart from `events`, so that they do not prolong the replay.
     state_counts: FuturesUnordered<BoxFuture<'static, Event>>,
@@ -125,6 +126,7 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         reader: reader.clone(),
         auditor: create_auditor(reader.clone()),
         export: export.transpose()?,
+        earlier_start: UnresolvedStart::default(),
         events: SelectAll::new(),
         state_counts: FuturesUnordered::new(),
         queue: AppQueue::default(),
@@ -139,22 +141,21 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         arguments,
     };
     let mut signals = listen_for_signals()?;
-    let mut max_since = None;
     if let Some(export) = &mut replay.export {
         let (arguments, now) = (&replay.arguments, reader.client().environment.now());
         let since = arguments.since.map(|since| since.resolve_time(now));
-        max_since =
+        replay.earlier_start =
             (export.begin_run(&arguments.app_ids, arguments.from, arguments.to, since)).await?;
     }
     let mut selector = AppSelector::new(reader, &replay.arguments);
     let apps = tokio::select! {
-        apps = selector.select_apps(&replay.arguments, max_since) => apps,
+        apps = selector.select_apps(&replay.arguments, replay.earlier_start.since) => apps,
         _ = signals.next() => Err(ExitReason::Unavailable.to_error("interrupted before a quorum answered")),
     };
     match apps {
         Ok((apps, start_time)) => {
             replay.add_apps(apps, Some(start_time));
-            (replay.export.iter_mut()).for_each(Export::clear_unresolved_since);
+            (replay.export.iter_mut()).for_each(Export::clear_unresolved_start);
             if replay.arguments.all && replay.arguments.follow {
                 let apps = selector.watch_apps(replay.apps.keys().copied().collect(), start_time);
                 replay.events.push(apps.map(Event::AppsListed).boxed());
@@ -218,9 +219,12 @@ impl Replay {
         self.record_unknown_ends();
     }
 
-    /// Where the options start, whatever an export has.
+    /// Where the options or `earlier_start` start, whatever blocks an export has.
     fn get_first_sequence(&self, app: &SelectedApp) -> u64 {
-        (app.first_sequence.or(self.arguments.get_from_sequence())).unwrap_or(0)
+        let from = self.arguments.get_from_sequence().unwrap_or(0);
+        let from = self.arguments.since.is_none().then_some(from);
+        let starts = [app.first_sequence, from, self.earlier_start.from];
+        starts.into_iter().flatten().min().unwrap_or(0)
     }
 
     fn add_app(
@@ -237,6 +241,7 @@ impl Replay {
             is_unknown,
         } = app;
         if let Some(since_sequence) = first_sequence
+            && self.arguments.since.is_some()
             && let Some(exported) = (self.export.as_ref()).and_then(|export| export.get_app(app_id))
             && since_sequence < exported.first_sequence
         {
