@@ -176,13 +176,16 @@ async fn known_issue_full_disks_keep_their_latest_blob_in_restarts_while_the_clo
 async fn a_nearly_full_disk_frees_expired_data_for_repair_after_downtime() {
     let world = start_custom_network(4, &[], RETENTION).await;
     post_sized_blobs(&world, 100, 100_000, None).await;
-    sleep(Duration::from_secs(12)).await;
+    // The segment closes, and releases its preallocated bytes.
+    sleep(Duration::from_secs(60)).await;
     let disk = world.cluster.lock().get_node(TARGET).disk.clone();
     disk.set_capacity(Some(count_used_bytes(&disk) * 120 / 100));
     (world.cluster.lock().get_node(TARGET)).stop_for(Duration::from_secs(600));
-    sleep(Duration::from_secs(580)).await;
-    post_sized_blobs(&world, 50, 100_001, None).await;
-    sleep(Duration::from_secs(100)).await;
+    let deadline = Instant::now() + Duration::from_secs(660);
+    sleep(Duration::from_secs(450)).await;
+    post_sized_blobs(&world, 70, 100_001, None).await;
+    assert!(get_status(&world).is_none(), "the downtime has ended");
+    tokio::time::sleep_until(deadline).await;
     assert!(is_ready(&world), "{:?}", get_status(&world));
     finish_test(&world);
 }
