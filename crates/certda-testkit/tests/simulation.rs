@@ -188,10 +188,3 @@ fn a_seed_gives_the_same_trace_twice() {
     }
     assert_ne!(run_seed(0).trace_hash, run_seed(1).trace_hash);
 }
-
-/// A change of timing gives this seed other faults. `journal/simulation-release-0.3.md` has the scenario.
-#[test]
-#[should_panic(expected = "seed 464393 failed healing_head_not_confirmed")]
-fn known_issue_an_old_head_of_an_ended_key_is_confirmed() {
-    assert_seeds_pass([464_393].into_iter());
-}

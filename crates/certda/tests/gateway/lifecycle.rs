@@ -8,8 +8,8 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 use std::time::Duration;
-use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
 
 const OPTIONS: &str = "--app-dir apps/app-0 --timeout 2m";
 
@@ -79,6 +79,28 @@ async fn a_write_that_its_client_abandons_counts_as_failed() {
     gateway.wait_for_metric("open_connections", 1).await;
     let status = expect_json(gateway.get("/v1/status")).await;
     assert_eq!(status["failed_write_count"], 1);
+}
+
+/// The alert `CertdaGatewayFailing` reads this histogram.
+#[tokio::test]
+#[should_panic(expected = "known issue: an abandoned write is in no metric")]
+async fn known_issue_a_write_that_its_client_abandons_is_counted_in_the_metrics() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway(OPTIONS).await;
+    drop(begin_blocked_write(&network, &gateway).await);
+    gateway.wait_for_metric("open_connections", 1).await;
+    let metrics = String::from_utf8(expect_bytes(gateway.get("/metrics")).await).unwrap();
+    let is_write_count = |line: &&str| {
+        line.starts_with("certda_gateway_request_duration_seconds_count")
+            && line.contains(r#"access="write""#)
+    };
+    let (successes, failures): (Vec<_>, Vec<_>) =
+        (metrics.lines().filter(is_write_count)).partition(|line| line.contains(r#"status="200""#));
+    assert_eq!(successes.len(), 1, "{metrics}");
+    assert!(
+        !failures.is_empty(),
+        "known issue: an abandoned write is in no metric"
+    );
 }
 
 #[tokio::test]
@@ -165,6 +187,46 @@ async fn shutdown_answers_an_upload_that_outlasts_both_timeouts() {
     let response = read_until_closed(socket).await;
     assert!(response.contains("HTTP/1.1 200"), "{response}");
     assert!(gateway.process.wait().unwrap().success());
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a shutdown truncates a download")]
+async fn known_issue_shutdown_finishes_a_download_that_outlasts_both_timeouts() {
+    const BLOCK_BYTES: usize = 16 << 20;
+    let network = TestNetwork::start_with("--max-blob-size 16MiB");
+    let writer = network.start_gateway(OPTIONS).await;
+    expect_json(writer.put_block(0, generate_bytes(BLOCK_BYTES))).await;
+    let mut gateway = (network.start_gateway("--timeout 5s --client-timeout 5s")).await;
+    let request = format!(
+        "GET /v1/apps/{}/blocks/0 HTTP/1.0\r\n\r\n",
+        writer.app_ids[0]
+    );
+    let address = gateway.url.trim_start_matches("http://").parse().unwrap();
+    let (mut download, mut buffer) = (None, vec![0; 64 << 10]);
+    wait_until("status 200", async || {
+        let socket = TcpSocket::new_v4().unwrap();
+        // The kernel could otherwise buffer the whole block.
+        socket.set_recv_buffer_size(64 << 10).unwrap();
+        let socket = download.insert(socket.connect(address).await.unwrap());
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let mut status_line = [0; 12];
+        socket.read_exact(&mut status_line).await.is_ok() && status_line.ends_with(b" 200")
+    })
+    .await;
+    gateway.send_signal(Signal::TERM);
+    let (mut download, mut received_bytes) = (download.unwrap(), 0);
+    while let Ok(byte_count @ 1..) = download.read(&mut buffer).await {
+        received_bytes += byte_count;
+        if gateway.process.try_wait().unwrap().is_none() {
+            // 256 KiB/s, four times the minimum rate.
+            let byte_count = u32::try_from(byte_count).unwrap();
+            tokio::time::sleep(Duration::from_secs(1) * byte_count / (256 << 10)).await;
+        }
+    }
+    assert!(
+        received_bytes > BLOCK_BYTES,
+        "known issue: a shutdown truncates a download after {received_bytes} bytes"
+    );
 }
 
 /// A connected pair whose first socket blocks every write, since nobody reads the second.

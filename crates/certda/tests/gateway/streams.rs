@@ -296,3 +296,19 @@ async fn a_slowly_read_range_continues_at_a_larger_block() {
     };
     join_all([(); 3].map(|()| read_slowly())).await;
 }
+
+/// An `EventSource` never reconnects after a status other than 200.
+#[tokio::test]
+#[should_panic(expected = "known issue: an outage closes an EventSource")]
+async fn known_issue_a_stream_that_starts_in_an_outage_gets_status_200() {
+    let network = TestNetwork::start();
+    network.run_localnet("kill 0 1");
+    let gateway = (network.start_gateway("--app-dir apps/app-0 --timeout 1s")).await;
+    let response = gateway.get("/v1/events?app_id={app}").send().await;
+    let status = response.unwrap().status();
+    assert!(
+        status != 503,
+        "known issue: an outage closes an EventSource"
+    );
+    assert_eq!(status, 200);
+}

@@ -1,5 +1,6 @@
 //! Recoveries after more than `f` lost disks.
 
+use super::epoch_changes::get_state;
 use super::scripted_responses::script_responses;
 use super::*;
 use crate::simulation::cluster::Loss;
@@ -185,4 +186,34 @@ async fn after_a_forced_recovery_ancestors_are_completed_once_their_blobs_are_po
         assert_eq!(state.unwrap().subject.state_header(), Some(header));
     }
     world.cluster.lock().stop_all();
+}
+
+/// Only validator 2 keeps a fragment. An amendment that changes a seat needs all but `f` validators `ready`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a lost blob keeps validators from ready")]
+async fn known_issue_a_blob_that_is_lost_in_a_forced_recovery_does_not_prevent_ready() {
+    let world = start_custom_network(4, &[], None).await;
+    let (app, validators) = (create_app(&world), world.scenario.list_honest());
+    let draft = app.create_draft(None, true);
+    let post_blob = async |targets| {
+        let certificate = app.propose_blob(&draft, targets).await.unwrap();
+        app.submit_certificate(&certificate, targets).await;
+    };
+    let count_ready = || {
+        let is_ready = |index: &&_| get_state(&world, **index) == Some(ValidatorState::Ready);
+        validators.iter().filter(is_ready).count()
+    };
+    post_blob(&validators[..3]).await;
+    wipe_and_force_recovery(&world, &validators[..2], 1).await;
+    sleep(Duration::from_secs(600)).await;
+    let ready_count = count_ready();
+
+    post_blob(&validators).await;
+    let timeout = Duration::from_secs(120);
+    assert!(world.wait_until(timeout, || count_ready() == 4).await);
+    world.cluster.lock().stop_all();
+    assert!(
+        ready_count == 4,
+        "known issue: a lost blob keeps validators from ready: {ready_count} of 4 are ready"
+    );
 }

@@ -474,3 +474,51 @@ async fn an_unreadable_block_is_not_reported_as_expired_within_an_earlier_promis
     }
     finish_test(&world);
 }
+
+/// `V0` deletes the fragments of unresolved votes while the other two holders are down. A longer retention
+/// follows before `V0` examines them all again, so one is unexpired. A silent validator may be the third holder.
+async fn is_ready_after_expired_vote(has_silent_validator: bool) -> bool {
+    let world = start_epoch_network(|scenario| {
+        scenario.thresholds = Thresholds::new(7).unwrap();
+        scenario.parameters.retention = Some(SHORT);
+    })
+    .await;
+    let app = create_app(&world);
+    // Each vote has its own rank, which decides when `V0` examines it.
+    let drafts = [(); 16].map(|()| app.create_draft(None, true));
+    join_all(
+        drafts
+            .iter()
+            .map(|draft| app.propose_blob(draft, &[V0, V1, V2])),
+    )
+    .await;
+    for seat in [V1, V2] {
+        stop_seat(&world, seat, MEDIUM);
+    }
+    let deadline = Instant::now() + SHORT + DELETION_DELAY;
+    while list_holders(&world, drafts[0].header.blob_id).await == [V0] {
+        assert!(Instant::now() < deadline, "the fragment is not deleted");
+        sleep(Duration::from_millis(10)).await;
+    }
+    change_retention(&world, None).await;
+    for seat in [V1, V2] {
+        world.cluster.lock().get_node(seat).network_file = world.epochs.network.get_latest();
+    }
+    if has_silent_validator {
+        stop_seat(&world, ValidatorIndex(6), 10 * LONG);
+    }
+    sleep(MEDIUM + LONG).await;
+    let is_target_ready = is_ready(&world);
+    finish_test(&world);
+    is_target_ready
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an expired fragment counts as lost")]
+async fn known_issue_an_expired_vote_after_a_longer_retention_does_not_delay_ready() {
+    assert!(is_ready_after_expired_vote(false).await);
+    assert!(
+        is_ready_after_expired_vote(true).await,
+        "known issue: an expired fragment counts as lost"
+    );
+}

@@ -1,0 +1,71 @@
+//! Reads of stored blocks from correct validators, with slow disks or a slow link. `n = 4`.
+
+use super::super::bottleneck::Bottleneck;
+use super::*;
+use certda_client::{Auditor, ReplayOptions};
+use futures::StreamExt;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+async fn post_blocks(world: &Arc<World>, block_count: u64, block_bytes: usize) -> AppId {
+    let (_process, writer) = create_writer(world);
+    for sequence in 0..block_count {
+        let mut block = sequence.to_le_bytes().to_vec();
+        block.resize(block_bytes, 0);
+        let post = writer.post_block(block.into(), StateRoot::ZERO, None);
+        post.await.unwrap();
+    }
+    writer.flush().await;
+    writer.app_id()
+}
+
+/// Each request for a range waits for the log's next sync, in one of its connection's 8 slots.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: reads by sequence wait for unrelated commits")]
+async fn known_issue_reads_by_sequence_do_not_wait_for_the_commits_of_another_app() {
+    let world = start_network_with_commit_delay(4, &[], PARAMETERS, 400).await;
+    let (app_id, reader) = (post_blocks(&world, 1, 100).await, create_reader(&world));
+    let measure_read = async |index: u32| {
+        sleep(SECOND * index / 20).await;
+        let started_at = Instant::now();
+        reader.get_state(app_id, 0).await.unwrap();
+        started_at.elapsed()
+    };
+    let measure_max_latency = async || {
+        let latencies = join_all((0..80).map(measure_read)).await;
+        latencies.into_iter().max().unwrap()
+    };
+    sleep(30 * SECOND).await;
+    assert!(measure_max_latency().await < SECOND / 20);
+
+    let (latency, ()) = futures::join!(measure_max_latency(), post_blobs(&world, 100, None));
+    finish_test(&world);
+    assert!(
+        latency < SECOND / 20,
+        "known issue: reads by sequence wait for unrelated commits, for up to {latency:?}"
+    );
+}
+
+/// A block takes a 30th of the timeout on this link, and the replay requests all blocks at once.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a replay fails on a slow link")]
+async fn known_issue_a_replay_succeeds_on_a_link_on_which_each_block_is_readable() {
+    let (block_count, block_bytes) = (200, 40_000);
+    let world = start_custom_network(4, &[], None).await;
+    let app_id = post_blocks(&world, block_count, block_bytes).await;
+    sleep(60 * SECOND).await;
+    world.set_bottleneck(Bottleneck::new(200_000, SECOND));
+    let reader = create_reader(&world);
+    for sequence in 0..block_count {
+        reader.get_block(app_id, sequence).await.unwrap();
+    }
+
+    let auditor = Auditor::new(create_reader(&world), 6);
+    let items = auditor.replay_app(app_id, ReplayOptions::default());
+    let error = (items.collect::<Vec<_>>().await.into_iter()).find_map(Result::err);
+    finish_test(&world);
+    assert!(
+        error.is_none(),
+        "known issue: a replay fails on a slow link: {error:?}"
+    );
+}

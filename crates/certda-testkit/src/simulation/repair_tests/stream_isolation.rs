@@ -1,0 +1,85 @@
+//! What dishonest apps do to an honest app's states in a stream of all apps. `n = 4`.
+
+use super::*;
+use certda_client::StateEvent;
+use futures::{StreamExt, stream};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The longest time from a block's certificate to its event, while `app_count` other apps each submit only
+/// the last certificate of a chain.
+async fn measure_event_delay(app_count: usize) -> Duration {
+    let parameters = Parameters::default();
+    let world = start_network_with_parameters(4, &[], parameters).await;
+    let ((_process, writer), validators) = (create_writer(&world), world.scenario.list_honest());
+    let events = create_reader(&world).follow_all_states(world.read_true_time());
+    let mut events = events.flat_map(stream::iter);
+    let mut measure_block = async |number: u8| {
+        let post = writer.post_block(vec![number].into(), StateRoot::ZERO, None);
+        let (subject, certified_at) = (post.await.unwrap().subject, Instant::now());
+        while !matches!(events.next().await.unwrap(), StateEvent::State(state) if state.subject == subject)
+        {
+        }
+        certified_at.elapsed()
+    };
+    measure_block(0).await;
+    let hide_ancestors = async |_| {
+        let app = create_app(&world);
+        let chain = app.create_chain(None, 2, 1.0);
+        let head = app.propose_chain(&chain, &validators).await.remove(1);
+        app.submit_certificate(&head.unwrap(), &validators).await;
+    };
+    join_all((0..app_count).map(hide_ancestors)).await;
+    let mut max_delay = Duration::ZERO;
+    for number in 1..5 {
+        sleep(SECOND / 4).await;
+        max_delay = max_delay.max(measure_block(number).await);
+    }
+    finish_test(&world);
+    max_delay
+}
+
+/// Each such app holds one of the follower's 8 read permits until the validators complete its ancestors.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: hidden ancestors delay another app's events")]
+async fn known_issue_hidden_ancestors_do_not_delay_the_events_of_another_app() {
+    assert!(measure_event_delay(4).await < SECOND);
+    let delay = measure_event_delay(16).await;
+    assert!(
+        delay < SECOND,
+        "known issue: hidden ancestors delay another app's events by {delay:?}"
+    );
+}
+
+/// The age of the last checkpoint of a stream that has run for 300 s.
+async fn measure_checkpoint_age(has_split_votes: bool) -> Duration {
+    let world = start_custom_network(4, &[], None).await;
+    let (since, validators) = (world.read_true_time(), world.scenario.list_honest());
+    if has_split_votes {
+        let app = create_app(&world);
+        for voters in validators.chunks(2) {
+            (app.propose_chain(&app.create_chain(None, 1, 1.0), voters)).await;
+        }
+    }
+    let events = create_reader(&world).follow_all_states(since);
+    let events = (events.flat_map(stream::iter)).take_until(sleep(300 * SECOND));
+    let record_event = async |checkpoint, event| match event {
+        StateEvent::Checkpoint(time) => time,
+        _ => checkpoint,
+    };
+    let checkpoint = events.fold(since, record_event).await;
+    finish_test(&world);
+    world.read_true_time().duration_since(checkpoint)
+}
+
+/// A stream that resumes at that checkpoint repeats every later state of every app.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: split votes stop the checkpoint")]
+async fn known_issue_split_votes_do_not_stop_the_checkpoint_of_all_apps() {
+    assert!(measure_checkpoint_age(false).await < 120 * SECOND);
+    let age = measure_checkpoint_age(true).await;
+    assert!(
+        age < 120 * SECOND,
+        "known issue: split votes stop the checkpoint, which is {age:?} old"
+    );
+}
