@@ -12,6 +12,8 @@ use std::io;
 /// An honest app has one header at each sequence, and at most one that it has replaced.
 #[expect(clippy::cast_possible_truncation, reason = "the window is small")]
 const MAX_KEPT_BLOB_COUNT: usize = 2 * LOCK_WINDOW as usize;
+/// For an app without a quota, whose chain a later grant continues. A writer has this much in flight.
+const REVOKED_APP_KEPT_BYTES: u64 = 32 << 20;
 
 /// As of the last [`Index::refresh_kept_fragments`]. It is not stored.
 #[derive(Default)]
@@ -61,8 +63,10 @@ impl Index {
         };
         let mut kept = KeptFragments::default();
         for state in self.apps.list_unfinished_states() {
-            let bytes_per_second = state.find_quota().map_or(0, |own| own.bytes_per_second);
-            let max_bytes = retention.compute_period_bytes(bytes_per_second);
+            let max_bytes = match state.find_quota().map_or(0, |own| own.bytes_per_second) {
+                0 => REVOKED_APP_KEPT_BYTES,
+                bytes_per_second => retention.compute_period_bytes(bytes_per_second),
+            };
             let mut kept_bytes = 0_u64;
             let blobs = list_expired_blobs(&state, self.progress.horizon).into_iter();
             for (_, blob_id) in blobs.take(MAX_KEPT_BLOB_COUNT) {

@@ -115,3 +115,21 @@ fn an_app_keeps_what_its_quota_allows_in_one_retention_and_one_more_block() {
         assert_eq!(sequences, Vec::from_iter(0..expected_count));
     }
 }
+
+/// The next grant continues the chain, whose last blocks may have been acknowledged.
+#[test]
+fn a_revoked_app_keeps_the_blobs_of_its_window() {
+    let fixture = create_fixture();
+    let others = create_chain(&fixture.network, 1, 200, BLOCK_BYTES);
+    let blocks = create_chain(&fixture.network, 2, 10, BLOCK_BYTES);
+    let store = fixture.open_intact();
+    for block in &blocks {
+        let records = [block.to_fragment_record(), block.to_lock_record()];
+        commit_records(&store, &records);
+    }
+    commit_records(&store, &[create_grant(&fixture, &blocks[0], 0)]);
+    run_other_app(&store, &others, 0..200);
+    for block in &blocks {
+        assert_eq!(read_fragment(&store, block).as_ref(), Some(&block.fragment));
+    }
+}
