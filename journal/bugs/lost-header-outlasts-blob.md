@@ -28,3 +28,6 @@ With `post_state`, the quorum that stores the blob can also differ from the one 
 **Tests.** `a_chain_continues_after_a_locked_header_has_expired`, `an_acknowledged_block_outlasts_a_power_loss_before_its_submission`, `an_expired_header_is_finished_beside_each_liar`, and the store's `unfinished_blobs`.
 The model of takeovers has kept fragments. It no longer excuses a wait for a block that was posted in one call, and refutes the mutation `KeptFragments`.
 The simulated app no longer posts an expired block again while k correct validators hold it.
+
+**Review.** An independent test confirmed the fix on real processes, with 16 pipelined blocks, restarts, lost indexes, a liar and a stopped validator. It found that [a revocation deleted the fragments](revocation-deletes-kept-fragments.md).
+It also reproduced the case of replaced disks: each validator was `ready` before the next disk was wiped, and the chains stayed blocked. That case has a fix, which is not built. A recovering validator could repair a kept blob that k holders deliver.
