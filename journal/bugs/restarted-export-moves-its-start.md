@@ -15,6 +15,9 @@ The field now holds the earliest time, and stays until every selected app has it
 A second review showed that a failed first run without `--since` recorded nothing, and that a later `--from` ignored the field. Such a run now stores its first sequence in `unresolved_from`.
 A later run for the same apps starts at the lowest of the three.
 
+**What remains.** The earlier time applies to every app of the next run. If another app's export starts after it, that run exports everything, but exits with 2. Repeating it succeeds
+(`known_issue_an_unresolved_start_is_no_usage_error_for_another_app`). A fix needs that time for each app.
+
 **Cost.** An export without a block can no longer be moved forward with `--from`. That takes another directory.
 
 **Tests.** `a_later_run_does_not_move_the_start_of_an_export`, `a_first_run_that_reads_no_head_sets_the_start_of_its_own_app` and `neither_a_refused_run_nor_another_app_moves_an_unresolved_start`.

@@ -294,6 +294,27 @@ fn a_first_run_that_reads_no_head_sets_the_start_of_its_own_app() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the unresolved start applies to both apps")]
+fn known_issue_an_unresolved_start_is_no_usage_error_for_another_app() {
+    let workspace = Workspace::with_localnet("--apps 2");
+    let other_app = workspace.run_json("app show --app-dir net/apps/app-1");
+    let (app_id, other_id) = (workspace.get_app_id(), get_text(&other_app, "app_id"));
+    let replay = "audit replay --output-dir export";
+    post_blocks(&workspace, 0..3);
+    workspace.run_json(&format!("{replay} --app-id {app_id} --from 2"));
+    workspace.run_json("localnet pause --dir net 0 1");
+    let failing_replay = format!("{replay} --app-id {other_id} --since 1h --timeout 100ms");
+    assert_exit_code(&workspace.run_command(&failing_replay), 3);
+    workspace.run_json("localnet resume --dir net 0 1");
+    let output = workspace.run_command(&format!("{replay} --all --since 1ms"));
+    assert_ne!(
+        output.status.code(),
+        Some(2),
+        "known issue: the unresolved start applies to both apps"
+    );
+}
+
+#[test]
 fn a_signal_ends_a_replay_whose_output_is_full() {
     let workspace = Workspace::with_localnet("--apps 1");
     post_blocks(&workspace, 0..1);
