@@ -13,3 +13,5 @@ Dropping such a blob stays safe: it happens only if the claims and the silent va
 **Cost.** None while no repair of a lapsed blob fails.
 
 **Tests.** `lapsed_blobs.rs` of the simulation has one for each row.
+
+**A timer was too slow.** The check first ran every 250 ms, in which a release build failed up to 106 repairs. A failure now starts it at once.

@@ -13,9 +13,11 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// How often the records of claims are dropped, once no blob is missing.
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
 /// How long such a blob delays `ready` if it is neither delivered nor ruled out, once it has expired for readers.
 const READY_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds each map. A blob that does not fit is added after a later failure.
@@ -28,6 +30,7 @@ type MissingKey = (BlobId, Timestamp);
 pub(super) struct LapsedBlobs {
     /// Those whose repair has failed since the last check.
     failed: Mutex<BTreeMap<BlobId, Timestamp>>,
+    has_failed: Notify,
     /// The first and the latest poll that a quorum answered without ruling the blob out.
     claimed: Mutex<BTreeMap<MissingKey, (Instant, Instant)>>,
 }
@@ -78,13 +81,18 @@ impl Validator {
         let lapsed_blobs = &self.repair.lapsed_blobs;
         if self.may_have_lapsed(timestamp) && lapsed_blobs.failed.lock().len() < MAX_BLOB_COUNT {
             lapsed_blobs.failed.lock().insert(blob_id, timestamp);
+            lapsed_blobs.has_failed.notify_one();
         }
     }
 
     pub(crate) async fn run_lapsed_blob_checks(self: Arc<Self>) {
         self.wait_for_later_epoch(Epoch::FIRST).await;
         loop {
-            sleep(CHECK_INTERVAL).await;
+            let _ = timeout(
+                CLEANUP_INTERVAL,
+                self.repair.lapsed_blobs.has_failed.notified(),
+            )
+            .await;
             if self.store.get_statistics().missing_count == 0 {
                 self.repair.lapsed_blobs.claimed.lock().clear();
             }
