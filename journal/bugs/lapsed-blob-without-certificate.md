@@ -14,4 +14,6 @@ Dropping such a blob stays safe: it happens only if the claims and the silent va
 
 **Tests.** `lapsed_blobs.rs` of the simulation has one for each row.
 
-**A timer was too slow.** The check first ran every 250 ms, in which a release build failed up to 106 repairs. A failure now starts it at once.
+**Still open.** Of a backlog of about 500, each intact validator still fails 46 to 106 repairs, and is `ready` after 3 to 4 s. The cause is not known.
+Starting the check at a failure, and not every 250 ms, changed little. Checking each page before any repair left 0 to 99 failures, mostly over 58, and was not kept.
+So these blobs probably pass the poll, and lie at the boundary of the peers' deletion.
