@@ -294,8 +294,7 @@ fn a_first_run_that_reads_no_head_sets_the_start_of_its_own_app() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the unresolved start applies to both apps")]
-fn known_issue_an_unresolved_start_is_no_usage_error_for_another_app() {
+fn an_unresolved_start_is_no_usage_error_for_another_app() {
     let workspace = Workspace::with_localnet("--apps 2");
     let other_app = workspace.run_json("app show --app-dir net/apps/app-1");
     let (app_id, other_id) = (workspace.get_app_id(), get_text(&other_app, "app_id"));
@@ -306,12 +305,55 @@ fn known_issue_an_unresolved_start_is_no_usage_error_for_another_app() {
     let failing_replay = format!("{replay} --app-id {other_id} --since 1h --timeout 100ms");
     assert_exit_code(&workspace.run_command(&failing_replay), 3);
     workspace.run_json("localnet resume --dir net 0 1");
-    let output = workspace.run_command(&format!("{replay} --all --since 1ms"));
-    assert_ne!(
-        output.status.code(),
-        Some(2),
-        "known issue: the unresolved start applies to both apps"
-    );
+    // The app's export starts at 2, so `--since` must not start before that.
+    let head = workspace.run_json(&format!("head --app-id {app_id}"));
+    let since = head["timestamp_ms"].as_u64().unwrap() + 1;
+    workspace.run_json(&format!("{replay} --all --since {since}"));
+}
+
+#[test]
+fn a_failed_run_does_not_move_the_start_of_another_app() {
+    let workspace = Workspace::with_localnet("--apps 2");
+    let other_app = workspace.run_json("app show --app-dir net/apps/app-1");
+    let (app_id, other_id) = (workspace.get_app_id(), get_text(&other_app, "app_id"));
+    let replay = "audit replay --output-dir export";
+    let app_replay = format!("{replay} --app-id {app_id} --from 2");
+    post_blocks(&workspace, 0..3);
+    workspace.run_json("localnet pause --dir net 0 1");
+    for command in [&format!("{replay} --app-id {other_id}"), &app_replay] {
+        run_lines(&workspace, &format!("{command} --timeout 100ms"), 3);
+    }
+    workspace.run_json("localnet resume --dir net 0 1");
+    assert_eq!(workspace.run_json(&app_replay)["block_count"], 1);
+}
+
+#[test]
+fn a_failed_run_lowers_the_start_of_an_export_without_a_block() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    let app = format!("--app-id {}", workspace.get_app_id());
+    // The selection of the runs with `--from 3`, the failed run's flags, and the expected start.
+    let cases = [
+        (app.as_str(), format!("{app} --from 1"), 1),
+        (app.as_str(), format!("{app} --since 1h"), 0),
+        (app.as_str(), "--all --from 2".to_owned(), 2),
+        ("--all", format!("{app} --from 1"), 1),
+        ("--all", "--all".to_owned(), 0),
+    ];
+    let format_replay = |index: usize| format!("audit replay --output-dir export-{index}");
+    post_blocks(&workspace, 0..3);
+    for (index, (selection, ..)) in cases.iter().enumerate() {
+        workspace.run_json(&format!("{} {selection} --from 3", format_replay(index)));
+    }
+    workspace.run_json("localnet pause --dir net 0 1");
+    for (index, (_, flags, _)) in cases.iter().enumerate() {
+        let replay = format!("{} {flags} --timeout 100ms", format_replay(index));
+        run_lines(&workspace, &replay, 3);
+    }
+    workspace.run_json("localnet resume --dir net 0 1");
+    for (index, (selection, _, first_sequence)) in cases.iter().enumerate() {
+        let summary = workspace.run_json(&format!("{} {selection} --from 3", format_replay(index)));
+        assert_eq!(summary["block_count"], 3 - first_sequence, "case {index}");
+    }
 }
 
 #[test]

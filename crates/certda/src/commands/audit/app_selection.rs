@@ -2,12 +2,14 @@
 
 use super::export::get_sequence;
 use super::replay_arguments::ReplayArguments;
+use super::unresolved_start::{UnresolvedStarts, get_minimum};
 use crate::exit::ExitReason;
 use anyhow::{Context, Result};
 use certda_client::{AppView, ReadError, Reader, StateEvent};
 use certda_core::{AppId, Timestamp};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -23,7 +25,7 @@ pub struct SelectedApp {
     pub state_count: u64,
     /// The sequence after the last one that may have been acknowledged without a submitted certificate, or 0.
     pub locked_end_sequence: u64,
-    /// Where `--since` starts.
+    /// Where `--since` starts, or that of an earlier run if it is lower.
     pub first_sequence: Option<u64>,
     /// Whether the validators have neither a grant nor a state of it.
     pub is_unknown: bool,
@@ -34,6 +36,7 @@ pub struct AppSelector {
     reader: Reader,
     /// Once the validators' time is known.
     since: Option<Timestamp>,
+    earlier_starts: Arc<UnresolvedStarts>,
     /// Whether `--all` omits the apps that have done nothing since then. An export needs them all.
     skips_idle_apps: bool,
 }
@@ -50,24 +53,27 @@ pub async fn wait_for_state_count(reader: &Reader, app_id: AppId) -> u64 {
 }
 
 impl AppSelector {
-    pub fn new(reader: Reader, arguments: &ReplayArguments) -> Self {
+    pub fn new(
+        reader: Reader,
+        arguments: &ReplayArguments,
+        earlier_starts: Arc<UnresolvedStarts>,
+    ) -> Self {
         Self {
             reader,
             since: None,
+            earlier_starts,
             skips_idle_apps: arguments.output_dir.is_none(),
         }
     }
 
-    /// Also returns the validators' time. With `--follow`, it waits through an outage. No app starts
-    /// after `max_since`.
+    /// Also returns the validators' time. With `--follow`, it waits through an outage.
     pub async fn select_apps(
         &mut self,
         arguments: &ReplayArguments,
-        max_since: Option<Timestamp>,
     ) -> Result<(Vec<SelectedApp>, Timestamp)> {
         let started_at = Instant::now();
         loop {
-            match self.try_select_apps(arguments, max_since, started_at).await {
+            match self.try_select_apps(arguments, started_at).await {
                 Err(error)
                     if arguments.follow && ExitReason::from_error(&error) != ExitReason::Usage =>
                 {
@@ -82,12 +88,10 @@ impl AppSelector {
     async fn try_select_apps(
         &mut self,
         arguments: &ReplayArguments,
-        max_since: Option<Timestamp>,
         started_at: Instant,
     ) -> Result<(Vec<SelectedApp>, Timestamp)> {
         let time =
             (self.reader.get_validator_time().await).context("cannot read the validators' time")?;
-        self.since = max_since;
         if let Some(since) = arguments.since {
             let since = since.resolve_time(time - started_at.elapsed());
             if since > time + self.reader.client().network.parameters().clock_allowance {
@@ -95,7 +99,7 @@ impl AppSelector {
                     "--since {since} is after the validators' time, {time}"
                 )));
             }
-            self.since = Some(since.min(max_since.unwrap_or(since)));
+            self.since = Some(since);
         }
         let apps = match arguments.all {
             true => self.list_apps().await?.0,
@@ -161,22 +165,23 @@ impl AppSelector {
     }
 
     /// Whether the head is too old to have an ancestor from `since` on.
-    fn is_before_since(&self, view: &AppView) -> bool {
+    fn is_before_since(&self, view: &AppView, since: Timestamp) -> bool {
         let max_backdating = self.reader.get_max_backdating();
-        (view.head.as_ref()).map(|head| head.timestamp + max_backdating) < self.since
+        (view.head.as_ref()).map(|head| head.timestamp + max_backdating) < Some(since)
     }
 
     async fn describe_app(&self, app_id: AppId, view: AppView) -> Result<SelectedApp> {
         let state_count = view.next_sequence();
-        let first_sequence = match self.since {
-            Some(_) if self.is_before_since(&view) => Some(state_count),
-            Some(since) => {
-                let search = self.reader.find_first_sequence(app_id, since, state_count);
-                let context = || format!("cannot find where --since starts in app {app_id}");
-                Some(search.await.with_context(context)?)
-            }
-            None => None,
-        };
+        let first_sequence =
+            match get_minimum(self.since, self.earlier_starts.get_start(app_id).since) {
+                Some(since) if self.is_before_since(&view, since) => Some(state_count),
+                Some(since) => {
+                    let search = self.reader.find_first_sequence(app_id, since, state_count);
+                    let context = || format!("cannot find where --since starts in app {app_id}");
+                    Some(search.await.with_context(context)?)
+                }
+                None => None,
+            };
         Ok(SelectedApp {
             app_id,
             state_count,

@@ -13,6 +13,7 @@ use super::part::{
     FIRST_PART_INDEX, MAX_PART_FILES, PartWriter, get_open_path, get_sealed_path,
     is_rename_pending, list_sealed_parts,
 };
+use super::unresolved_start::{UnresolvedStart, UnresolvedStarts};
 use crate::exit::ExitReason;
 use crate::input::read_certificate;
 use crate::units::{parse_positive_duration, parse_size};
@@ -54,13 +55,6 @@ pub struct PartLimits {
     )]
     #[arg(value_parser = parse_positive_duration)]
     part_duration: Duration,
-}
-
-/// Where earlier runs were asked to start, if they ended before they had recorded their requests.
-#[derive(Clone, Copy, Default)]
-pub struct UnresolvedStart {
-    pub since: Option<Timestamp>,
-    pub from: Option<u64>,
 }
 
 pub struct Export {
@@ -130,32 +124,28 @@ impl Export {
     }
 
     /// Durably records that the run for `app_ids`, or for all apps if it is empty, has not read their heads, so that
-    /// a kill at any later time leaves them unverified. A refused range records nothing. `since` is by the local clock.
+    /// a kill at any later time leaves them unverified. A refused range records nothing. `since` and `now` are by the local clock.
     ///
-    /// Returns the start of earlier runs, if they have left one of this run's apps without a request.
+    /// Returns the starts of earlier runs that read no head, for the apps whose export has not begun.
     pub async fn begin_run(
         &mut self,
         app_ids: &[AppId],
         from: Option<Start>,
         to: Option<u64>,
         since: Option<Timestamp>,
-    ) -> Result<UnresolvedStart> {
+        now: Timestamp,
+    ) -> Result<UnresolvedStarts> {
         self.check_range(app_ids, from, to)?;
-        let position = &mut self.position;
-        let mut new_ids = (app_ids.iter()).filter(|id| !position.requests.contains_key(id));
-        let mut earlier = UnresolvedStart::default();
-        if new_ids.clone().next().is_some() || (app_ids.is_empty() && !position.has_all_apps) {
-            let was_selected = app_ids.is_empty()
-                || position.has_unlisted_apps
-                || new_ids.any(|id| position.unknown_end_apps.contains(id));
-            if was_selected {
-                (earlier.since, earlier.from) =
-                    (position.unresolved_since, position.unresolved_from);
-            }
-            let from = (since.is_none()).then(|| from.and_then(Start::get_sequence).unwrap_or(0));
-            position.unresolved_since = position.unresolved_since.into_iter().chain(since).min();
-            position.unresolved_from = position.unresolved_from.into_iter().chain(from).min();
+        let mut earlier = self.position.unresolved_starts.clone();
+        for (&app_id, _) in self.apps.iter().filter(|(_, app)| app.next_sequence > 0) {
+            earlier.exclude_app(app_id);
         }
+        let start = UnresolvedStart {
+            since,
+            from: (since.is_none()).then(|| from.and_then(Start::get_sequence).unwrap_or(0)),
+            started_at: Some(now),
+        };
+        self.position.unresolved_starts.add_start(app_ids, start);
         (app_ids.iter()).for_each(|app_id| self.set_unknown_end(*app_id, true));
         self.position.has_unlisted_apps |= app_ids.is_empty();
         // While the run lasts, `verify-export` excuses an unknown end of this app only.
@@ -249,14 +239,10 @@ impl Export {
         request
     }
 
-    /// Has no effect until every app that any run has selected has a request.
-    pub fn clear_unresolved_start(&mut self) {
-        let position = &mut self.position;
-        let has_request = |app_id| position.requests.contains_key(app_id);
-        if !position.has_unlisted_apps && position.unknown_end_apps.iter().all(has_request) {
-            self.has_changed |= position.unresolved_since.take().is_some();
-            self.has_changed |= position.unresolved_from.take().is_some();
-        }
+    /// Call it once `app_ids`, or all apps if it is empty, have their requests.
+    pub fn clear_unresolved_starts(&mut self, app_ids: &[AppId]) {
+        self.position.unresolved_starts.remove_starts(app_ids);
+        self.has_changed = true;
     }
 
     pub fn record_request(&mut self, app_id: AppId, request: AppRequest) {

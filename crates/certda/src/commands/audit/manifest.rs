@@ -1,11 +1,11 @@
 //! The manifests and file names of an export, which `docs/formats.md` specifies.
 
+use super::unresolved_start::UnresolvedStarts;
 use crate::exit::ExitReason;
 use crate::input::read_text;
 use anyhow::{Context, Result, ensure};
 use certda_core::{
-    AppId, Epoch, Network, NetworkId, SharedNetwork, StateHeader, Timestamp, decode, encode,
-    parse_hex,
+    AppId, Epoch, Network, NetworkId, SharedNetwork, StateHeader, decode, encode, parse_hex,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,12 +55,8 @@ pub struct ExportPosition {
     /// From version 3: the `--app-id` of the latest run, or `None` for `--all`.
     #[serde(default)]
     pub selected_app_id: Option<AppId>,
-    /// The time that `--since` named by the local clock, in a run that has not recorded its requests.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub unresolved_since: Option<Timestamp>,
-    /// The lowest first sequence of such runs without `--since`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub unresolved_from: Option<u64>,
+    #[serde(default, skip_serializing_if = "UnresolvedStarts::is_empty")]
+    pub unresolved_starts: UnresolvedStarts,
 }
 
 /// The blocks of one app that a replay was asked for.

@@ -17,6 +17,7 @@ mod relay_state;
 mod replay;
 mod replay_arguments;
 mod signals;
+mod unresolved_start;
 mod verify_export;
 
 pub use pending_evidence::PendingEvidence;

@@ -6,10 +6,11 @@ use super::coverage::{
     AppCoverage, UnverifiedState, check_no_unverified_states, check_range_exists,
 };
 use super::expiry::{MissedBlocks, Start, check_no_missed_blocks, count_missed_blocks};
-use super::export::{Export, UnresolvedStart, get_sequence};
+use super::export::{Export, get_sequence};
 use super::manifest::{AppExport, AppFileNames, AppRequest, SequenceRange};
 use super::replay_arguments::ReplayArguments;
 use super::signals::listen_for_signals;
+use super::unresolved_start::UnresolvedStarts;
 use super::{create_auditor, create_progress_bar};
 use crate::exit::ExitReason;
 use crate::options::GlobalOptions;
@@ -87,7 +88,7 @@ struct Replay {
     reader: Reader,
     auditor: Auditor,
     export: Option<Export>,
-    earlier_start: UnresolvedStart,
+    earlier_starts: Arc<UnresolvedStarts>,
     events: SelectAll<BoxStream<'static, Event>>,
     /// Apart from `events`, so that they do not prolong the replay.
     state_counts: FuturesUnordered<BoxFuture<'static, Event>>,
@@ -126,7 +127,7 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         reader: reader.clone(),
         auditor: create_auditor(reader.clone()),
         export: export.transpose()?,
-        earlier_start: UnresolvedStart::default(),
+        earlier_starts: Arc::default(),
         events: SelectAll::new(),
         state_counts: FuturesUnordered::new(),
         queue: AppQueue::default(),
@@ -144,18 +145,20 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
     if let Some(export) = &mut replay.export {
         let (arguments, now) = (&replay.arguments, reader.client().environment.now());
         let since = arguments.since.map(|since| since.resolve_time(now));
-        replay.earlier_start =
-            (export.begin_run(&arguments.app_ids, arguments.from, arguments.to, since)).await?;
+        let run = export.begin_run(&arguments.app_ids, arguments.from, arguments.to, since, now);
+        replay.earlier_starts = Arc::new(run.await?);
     }
-    let mut selector = AppSelector::new(reader, &replay.arguments);
+    let mut selector = AppSelector::new(reader, &replay.arguments, replay.earlier_starts.clone());
     let apps = tokio::select! {
-        apps = selector.select_apps(&replay.arguments, replay.earlier_start.since) => apps,
+        apps = selector.select_apps(&replay.arguments) => apps,
         _ = signals.next() => Err(ExitReason::Unavailable.to_error("interrupted before a quorum answered")),
     };
     match apps {
         Ok((apps, start_time)) => {
             replay.add_apps(apps, Some(start_time));
-            (replay.export.iter_mut()).for_each(Export::clear_unresolved_start);
+            if let Some(export) = &mut replay.export {
+                export.clear_unresolved_starts(&replay.arguments.app_ids);
+            }
             if replay.arguments.all && replay.arguments.follow {
                 let apps = selector.watch_apps(replay.apps.keys().copied().collect(), start_time);
                 replay.events.push(apps.map(Event::AppsListed).boxed());
@@ -202,7 +205,8 @@ impl Replay {
             if !self.apps.contains_key(&app_id) {
                 let request = AppRequest {
                     initial_state_count: start_time.map_or(0, |_| app.state_count),
-                    initial_time_ms: start_time.map_or(0, |time| time.0),
+                    initial_time_ms: start_time
+                        .map_or(0, |time| self.get_initial_time(app_id, time).0),
                     initial_gap_end_sequence: 0,
                     undated_end_sequence: 0,
                     first_sequence: self.get_first_sequence(&app),
@@ -219,11 +223,21 @@ impl Replay {
         self.record_unknown_ends();
     }
 
-    /// Where the options or `earlier_start` start, whatever blocks an export has.
+    /// The validators' time at the first run for `app_id`. If that run read no head, this is
+    /// `start_time` minus its age, so that an offset of the local clock has no effect.
+    fn get_initial_time(&self, app_id: AppId, start_time: Timestamp) -> Timestamp {
+        let now = self.reader.client().environment.now();
+        let started_at = self.earlier_starts.get_start(app_id).started_at;
+        let age_ms = started_at.map_or(0, |started_at| now.0.saturating_sub(started_at.0));
+        start_time - Duration::from_millis(age_ms)
+    }
+
+    /// Where the options or `earlier_starts` start, whatever blocks an export has.
     fn get_first_sequence(&self, app: &SelectedApp) -> u64 {
         let from = self.arguments.get_from_sequence().unwrap_or(0);
         let from = self.arguments.since.is_none().then_some(from);
-        let starts = [app.first_sequence, from, self.earlier_start.from];
+        let earlier_from = self.earlier_starts.get_start(app.app_id).from;
+        let starts = [app.first_sequence, from, earlier_from];
         starts.into_iter().flatten().min().unwrap_or(0)
     }
 
@@ -241,7 +255,6 @@ impl Replay {
             is_unknown,
         } = app;
         if let Some(since_sequence) = first_sequence
-            && self.arguments.since.is_some()
             && let Some(exported) = (self.export.as_ref()).and_then(|export| export.get_app(app_id))
             && since_sequence < exported.first_sequence
         {
