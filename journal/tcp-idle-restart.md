@@ -91,8 +91,8 @@ in one run for each column, on a machine shared with builds:
 
 A fragment of a 512 KiB block is a little larger than TCP's initial window, which would cost a second
 round trip after every idle second. Each socket therefore switches to BBR, which paces a fragment by
-the size of its window. From a round-trip time of 10 ms, an app enlarges the window with 132 KiB of
-padding in its first 3 s on a connection. Where the kernel does not
+the size of its window. The padding was [removed](bugs/padding-sustains-link-collapse.md) after 0.3.0, because it
+fed a collapse of narrow links. Where the kernel does not
 permit BBR and the round-trip time is 10 ms or more, the client sends an empty one-way frame a few times
 a second while it is posting. Neither needs a system setting. BBR does better on a link that loses
 packets; an administrator permits it by listing it in `net.ipv4.tcp_allowed_congestion_control`. The

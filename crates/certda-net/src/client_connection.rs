@@ -243,7 +243,7 @@ impl ClientConnection {
     ) -> Result<(), CallError> {
         if let Some(credential) = self.pending_authentications.remove(&request_id) {
             let response = decode(&payload).map_err(create_invalid_response_error)?;
-            self.finish_authentication(credential, response, calls, queue);
+            self.finish_authentication(credential, response, calls);
             return Ok(());
         }
         let refusal = match (payload.len() <= MAX_REFUSAL_BYTES).then(|| decode(&payload)) {
@@ -267,7 +267,6 @@ impl ClientConnection {
         credential: IndexedCredential,
         response: Response,
         calls: &mut PendingCalls,
-        queue: &mut SendQueue,
     ) {
         let key = get_principal_key(&credential.credential.principal);
         let error = if let Response::Refused(refusal) = response {
@@ -281,10 +280,6 @@ impl ClientConnection {
             refusal.into()
         } else {
             self.refused_authentications.remove(&key);
-            if !self.is_authenticated && key.is_some() {
-                let written_bytes = self.channel.written_bytes();
-                self.window_warmer.start_padding(written_bytes, queue);
-            }
             self.is_authenticated = true;
             let cause = "the request preceded the accepted authentication; repeat it".to_owned();
             CallError::Unreachable { cause }

@@ -1,32 +1,22 @@
-//! The frames that a client sends on a distant link only to keep its congestion window large.
+//! The empty frames that keep a client's congestion window open on a distant link without BBR.
 //!
 //! Validators ignore them. The measurements are in `journal/tcp-idle-restart.md`.
 
 use crate::channel::SendQueue;
 use crate::congestion::{LARGE_WRITE_BYTES, WindowStrategy};
 use crate::{RequestClass, RequestHeader, encode_frame};
-use borsh::BorshSerialize;
 use std::pin::Pin;
 use std::task::Context;
 use std::time::Duration;
 use tokio::time::{Instant, Sleep, sleep};
 
-/// One frame nearly fills the initial window.
-const PADDING: [u8; 12 << 10] = [u8::MAX; _];
-/// The padding frames of each stage, which fit in the window that the earlier stages have left. A
-/// restarted BBR paces a fragment over 0.09 round trips without them, and over 0.045 with them.
-const PADDING_FRAME_COUNTS: &[usize] = &[1, 2, 4, 4];
-/// A program that posts once has ended before the second stage.
-const PADDING_INTERVAL: Duration = Duration::from_secs(1);
 /// The window is kept warm for this long after a large write.
 const KEEP_WARM_TIME: Duration = Duration::from_secs(10);
 
 pub(crate) struct WindowWarmer {
     strategy: WindowStrategy,
-    /// When the next frames are due.
+    /// When the next frame is due.
     timer: Option<Pin<Box<Sleep>>>,
-    /// The stages that are not sent yet.
-    padding_frame_counts: &'static [usize],
     keep_warm_until: Instant,
     /// The connection's written bytes at the last poll.
     written_bytes: u64,
@@ -37,73 +27,49 @@ impl WindowWarmer {
         Self {
             strategy,
             timer: None,
-            padding_frame_counts: PADDING_FRAME_COUNTS,
             keep_warm_until: Instant::now(),
             written_bytes: 0,
         }
     }
 
-    /// Called when the validator has accepted an app. Only apps send fragments.
-    pub fn start_padding(&mut self, written_bytes: u64, queue: &mut SendQueue) {
-        if self.strategy != WindowStrategy::RestartBbr {
-            return;
-        }
-        // A fragment that is already under way does the job of the first stage.
-        let is_needed = written_bytes < LARGE_WRITE_BYTES as u64;
-        self.queue_next_stage(is_needed, queue);
-    }
-
-    /// Queues the frames that are due.
+    /// Queues the frame that is due, if any.
     pub fn queue_due_frames(
         &mut self,
         context: &mut Context<'_>,
         written_bytes: u64,
         queue: &mut SendQueue,
     ) {
+        let WindowStrategy::KeepWarm { interval } = self.strategy else {
+            return;
+        };
         let new_bytes = written_bytes - std::mem::replace(&mut self.written_bytes, written_bytes);
-        if let WindowStrategy::KeepWarm { interval } = self.strategy
-            && new_bytes >= LARGE_WRITE_BYTES as u64
-        {
+        if new_bytes >= LARGE_WRITE_BYTES as u64 {
             self.keep_warm_until = Instant::now() + KEEP_WARM_TIME;
             self.timer = Some(Box::pin(sleep(interval)));
         }
         while let Some(mut timer) =
             (self.timer).take_if(|timer| timer.as_mut().poll(context).is_ready())
         {
-            // A connection with queued frames fills its window by itself.
-            let (is_idle, now) = (queue.frame_count() == 0, Instant::now());
-            match self.strategy {
-                WindowStrategy::RestartBbr => self.queue_next_stage(is_idle, queue),
-                WindowStrategy::KeepWarm { interval } if now <= self.keep_warm_until => {
-                    if is_idle {
-                        queue.push_frame(encode_padding(&()), None);
-                    }
-                    timer.as_mut().reset(now + interval);
-                    self.timer = Some(timer);
-                }
-                _ => {}
+            let now = Instant::now();
+            if now > self.keep_warm_until {
+                return;
             }
+            // A connection with queued frames fills its window by itself.
+            if queue.frame_count() == 0 {
+                queue.push_frame(encode_empty_frame(), None);
+            }
+            timer.as_mut().reset(now + interval);
+            self.timer = Some(timer);
         }
-    }
-
-    fn queue_next_stage(&mut self, is_needed: bool, queue: &mut SendQueue) {
-        let Some(&frame_count) = self.padding_frame_counts.split_off_first() else {
-            return;
-        };
-        if is_needed {
-            (0..frame_count).for_each(|_| queue.push_frame(encode_padding(&PADDING), None));
-        }
-        let has_next_stage = !self.padding_frame_counts.is_empty();
-        self.timer = has_next_stage.then(|| Box::pin(sleep(PADDING_INTERVAL)));
     }
 }
 
-fn encode_padding(payload: &impl BorshSerialize) -> Vec<u8> {
+fn encode_empty_frame() -> Vec<u8> {
     let header = RequestHeader {
         is_one_way: true,
         ..RequestHeader::new(0, RequestClass::Padding)
     };
-    encode_frame(header, payload)
+    encode_frame(header, &())
 }
 
 #[cfg(test)]
@@ -120,30 +86,12 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn padding_is_sent_in_stages_and_ends() {
-        let mut warmer = WindowWarmer::new(WindowStrategy::RestartBbr);
-        assert_eq!(count_frames(&mut warmer, 5000, 500).await, 0);
-        let mut queue = SendQueue::default();
-        warmer.start_padding(500, &mut queue);
-        assert_eq!(queue.frame_count(), 1);
-        for (delay_ms, expected_count) in [(900, 0), (200, 2), (1100, 4), (1100, 4), (9000, 0)] {
-            assert_eq!(
-                count_frames(&mut warmer, delay_ms, 500).await,
-                expected_count
-            );
+    async fn a_near_peer_and_a_socket_with_bbr_get_no_frames() {
+        for strategy in [WindowStrategy::None, WindowStrategy::RestartBbr] {
+            let mut warmer = WindowWarmer::new(strategy);
+            assert_eq!(count_frames(&mut warmer, 0, 20_000).await, 0);
+            assert_eq!(count_frames(&mut warmer, 2000, 20_000).await, 0);
         }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_near_peer_gets_no_frames() {
-        let (mut warmer, mut queue) = (
-            WindowWarmer::new(WindowStrategy::None),
-            SendQueue::default(),
-        );
-        warmer.start_padding(500, &mut queue);
-        assert_eq!(queue.frame_count(), 0);
-        assert_eq!(count_frames(&mut warmer, 0, 20_000).await, 0);
-        assert_eq!(count_frames(&mut warmer, 2000, 20_000).await, 0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,0 +1,14 @@
+# Connection padding kept an uplink collapsed
+
+**Found by** an independent test of the limits. 100 apps with a `Client` each used half of a 50 Mbit/s uplink, which dropped everything for 12 s.
+Afterwards the link stayed full, and at most 5% of the writes succeeded, for two minutes.
+
+**Cause.** Reconnections queued in the router, so their handshakes took over 10 ms and the validators counted as distant. Each such connection sent 132 KiB of padding to enlarge
+BBR's window, outside the writer's congestion window. The losses made connections time out, and each reconnection sent the padding again.
+
+**Fix.** The padding is removed. Sending it only on a link's first connection was rejected: many apps that start together would still send nine fragments' worth to every validator.
+
+**Cost,** from the [earlier measurements](../tcp-idle-restart.md#the-remaining-009-round-trips): a fragment on a distant link is paced over 0.09 round trips instead of 0.045, which is 9 ms at 200 ms.
+The first fragment on a connection takes a second round trip.
+
+**Test.** `a_near_peer_and_a_socket_with_bbr_get_no_frames` covers the remaining empty frames. The collapse needs the kernel's TCP behind a rate limit, so the independent test's script was run again, and passes.
