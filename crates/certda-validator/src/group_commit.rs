@@ -66,6 +66,10 @@ impl GroupCommit {
         })
     }
 
+    pub fn get_synced_position(&self) -> LogPosition {
+        self.state.lock().synced
+    }
+
     pub fn get_pending_commit_start(&self) -> Option<Instant> {
         self.state.lock().pending_commit_start
     }

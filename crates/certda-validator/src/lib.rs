@@ -54,6 +54,7 @@ mod submission_queue;
 mod subscriptions;
 mod survivor_inventory;
 mod tuning;
+mod uncommitted_states;
 mod upgrade_time;
 mod uploads;
 mod validator;

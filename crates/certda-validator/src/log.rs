@@ -3,10 +3,12 @@
 use crate::app_states::{AllAppsGuard, AppGuard, AppStates, StatesGuard};
 use crate::group_commit::GroupCommit;
 use crate::tuning::RECORDS_PER_MAINTENANCE;
+use crate::uncommitted_states::UncommittedStates;
 use crate::validator::to_refusal;
 use certda_core::{AppId, AppState, Record, Refusal};
 use certda_store::{EncodedRecord, LogPosition, SpaceClass, Store};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::Notify;
@@ -16,6 +18,7 @@ pub(crate) struct Log {
     store: Arc<Store>,
     /// Includes records that are not synced yet: catch-up answers must report those locks too.
     apps: AppStates,
+    uncommitted_states: UncommittedStates,
     /// The end of the log. It covers a record before the guard of its append is released.
     record_count: AtomicU64,
     /// The append that takes `record_count` to this signals `needs_maintenance`.
@@ -29,6 +32,7 @@ impl Log {
         Self {
             store,
             apps: AppStates::new(states),
+            uncommitted_states: UncommittedStates::default(),
             record_count: AtomicU64::new(0),
             maintenance_record_count: AtomicU64::new(RECORDS_PER_MAINTENANCE),
             needs_maintenance: Notify::new(),
@@ -88,6 +92,8 @@ impl Log {
                 .store
                 .append_encoded(encoded, class)
                 .map_err(to_refusal)?;
+            let get_synced_position = || self.group_commit.get_synced_position();
+            (self.uncommitted_states).add_records(records, position, get_synced_position);
             let previous_count = self.record_count.fetch_max(position.0, Ordering::SeqCst);
             let due_count = self.maintenance_record_count.load(Ordering::Relaxed);
             if previous_count < due_count && due_count <= position.0 {
@@ -111,6 +117,16 @@ impl Log {
         let encoded = self.store.encode_records(records);
         let position = self.append_encoded(&mut self.lock_apps(), encoded, records, class)?;
         self.sync(position).await
+    }
+
+    /// The sequence and the position of each of the app's states in `sequences` that the store lacks yet.
+    pub fn list_uncommitted_states(
+        &self,
+        app_id: AppId,
+        sequences: Range<u64>,
+    ) -> Vec<(u64, LogPosition)> {
+        let synced_position = self.group_commit.get_synced_position();
+        (self.uncommitted_states).list_states(app_id, sequences, synced_position)
     }
 
     pub fn get_pending_commit_start(&self) -> Option<tokio::time::Instant> {

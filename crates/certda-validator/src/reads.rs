@@ -93,11 +93,17 @@ impl Validator {
         })
     }
 
-    /// Waits for a submitted state that the answer to `GetStates` would include.
+    /// Waits for the submitted and the uncommitted states that the answer to `GetStates` would include.
+    /// This precedes the read's admission, so it holds no slot that other reads wait for.
     pub(crate) async fn wait_for_requested_states(&self, app_id: AppId, from: u64, count: u16) {
         let next_sequence = self.log.lock_app(app_id).next_sequence();
-        if count == 0 || from.saturating_add(count.into()) > next_sequence {
+        let end = from.saturating_add(count.into());
+        if count == 0 || end > next_sequence {
             self.wait_for_submitted_state(app_id).await;
+        }
+        let states = self.log.list_uncommitted_states(app_id, from..end);
+        if let Some(position) = states.iter().map(|(_, position)| *position).max() {
+            let _ = self.log.sync(position).await;
         }
     }
 
@@ -115,22 +121,31 @@ impl Validator {
         let (certificates, last_expired) = if count == 0 {
             (Vec::new(), None)
         } else {
-            // The store shows committed records only, and a gap below the head reads as a denial.
-            // After a failed commit the reader still has the head and the other validators.
-            let _ = self.log.write(&[]).await;
+            let uncommitted_states = self.log.list_uncommitted_states(app_id, from..u64::MAX);
             let is_below_head = from < app_state.next_sequence();
             let read = move |store: &Store| {
                 let mut states = store.read_states(app_id, from, count)?;
+                let mut end = from.saturating_add(count.into());
                 // It tells the reader where an expired range ends.
-                if states.is_empty()
-                    && is_below_head
-                    && let Some(sequence) = store.find_next_state(app_id, from)?
-                {
-                    states = store.read_states(app_id, sequence, 1)?;
+                if states.is_empty() && is_below_head {
+                    let next_sequence = store.find_next_state(app_id, from)?;
+                    end = end.max(next_sequence.map_or(u64::MAX, |own| own.saturating_add(1)));
+                    if let Some(sequence) = next_sequence {
+                        states = store.read_states(app_id, sequence, 1)?;
+                    }
                 }
-                Ok((states, store.read_last_expired(app_id)?))
+                Ok(((states, store.read_last_expired(app_id)?), end))
             };
-            self.run_on_store(JobClass::Read, read).await?
+            let (answer, end) = self.run_on_store(JobClass::Read, read).await?;
+            // The store shows committed records only, and a gap below the head reads as a denial.
+            // After a failed commit the reader still has the head and the other validators.
+            let omitted_states = (uncommitted_states.iter()).filter(|(own, _)| *own < end);
+            match omitted_states.map(|(_, position)| *position).max() {
+                Some(position) if self.log.sync(position).await.is_ok() => {
+                    self.run_on_store(JobClass::Read, read).await?.0
+                }
+                _ => answer,
+            }
         };
         Ok(Response::States(Box::new(StatesAnswer {
             certificates: List(certificates),
