@@ -63,6 +63,10 @@ impl Transport for OverloadMonitor {
         self.transport.notify(validator, request);
     }
 
+    fn count_received_bytes(&self, validator: ValidatorIndex) -> u64 {
+        self.transport.count_received_bytes(validator)
+    }
+
     fn received_bytes(&self) -> u64 {
         self.transport.received_bytes()
     }

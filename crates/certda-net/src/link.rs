@@ -262,6 +262,13 @@ impl Link {
         is_response_due
     }
 
+    pub fn count_received_bytes(&self) -> u64 {
+        match &self.state.lock().phase {
+            Phase::Connected(connection) => connection.channel.received_bytes(),
+            _ => 0,
+        }
+    }
+
     pub fn get_min_round_trip_time(&self) -> Option<Duration> {
         match &mut self.state.lock().phase {
             Phase::Connected(connection) => Some(get_min_rtt(connection.channel.socket_mut())),

@@ -151,6 +151,10 @@ impl Transport for ConnectionPool {
         self.get_link(validator).ok()?.get_min_round_trip_time()
     }
 
+    fn count_received_bytes(&self, validator: ValidatorIndex) -> u64 {
+        (self.get_link(validator)).map_or(0, |link| link.count_received_bytes())
+    }
+
     fn received_bytes(&self) -> u64 {
         self.context.received_bytes.load(Ordering::Relaxed)
     }

@@ -70,6 +70,12 @@ pub trait Transport: Send + Sync + 'static {
         None
     }
 
+    /// The bytes that the connection to `validator` has received, including those of an incomplete
+    /// response. Starts at 0 with each connection, and stays there if the transport cannot count them.
+    fn count_received_bytes(&self, _validator: ValidatorIndex) -> u64 {
+        0
+    }
+
     /// The payload bytes of all responses received so far.
     fn received_bytes(&self) -> u64;
 }

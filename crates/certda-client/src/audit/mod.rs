@@ -9,6 +9,7 @@ mod lateness;
 mod listed_states;
 mod minority_keys;
 mod pending;
+mod read_ahead;
 mod replay;
 
 pub use availability::{AvailabilityOptions, AvailabilityReport, BlobHolders, ValidatorService};
@@ -19,6 +20,7 @@ pub use replay::{ReplayError, ReplayItem, ReplayOptions};
 
 use crate::Reader;
 use parking_lot::Mutex;
+use read_ahead::SharedMemory;
 use std::sync::Arc;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -55,21 +57,22 @@ pub struct Auditor {
     /// One permit for each byte of `buffer_bytes`.
     buffer: Arc<Semaphore>,
     batch_bytes: usize,
+    shared_memory: Option<SharedMemory>,
     /// When the latest follower's turn to ask a quorum starts.
     last_check_at: Arc<Mutex<Instant>>,
 }
 
 impl Auditor {
-    /// Reads far enough ahead to keep `core_count` cores busy: 16 MiB of blobs for each, 48 MiB
-    /// more for the round trips, and at most 1 GiB.
+    /// Reads ahead by what the link delivers in a second, up to what keeps `core_count` cores busy:
+    /// 16 MiB of blobs for each, 48 MiB more for the round trips, and at most 1 GiB.
     pub fn new(reader: Reader, core_count: usize) -> Self {
         let batch_count = core_count.saturating_add(3);
         let batch_count = batch_count.min(MAX_BUFFER_BYTES / BATCH_BYTES);
         Self::with_batches(reader, core_count, batch_count, BATCH_BYTES)
     }
 
-    /// Reads `batch_count` batches of `batch_bytes` ahead, and at most 1 GiB. A batch holds at least
-    /// one blob, and can exceed `batch_bytes` by one that is larger than those before it.
+    /// Reads up to `batch_count` batches of `batch_bytes` ahead, and at most 1 GiB. A batch holds at
+    /// least one blob, and can exceed `batch_bytes` by one that is larger than those before it.
     pub fn with_batches(
         reader: Reader,
         core_count: usize,
@@ -79,6 +82,7 @@ impl Auditor {
         let buffer_bytes = (batch_count.saturating_mul(batch_bytes)).clamp(1, MAX_BUFFER_BYTES);
         Self {
             batch_bytes,
+            shared_memory: None,
             last_check_at: Arc::new(Mutex::new(Instant::now())),
             reader,
             core_count,

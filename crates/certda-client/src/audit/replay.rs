@@ -1,13 +1,14 @@
 //! An app's blocks as an ordered stream, fetched and decoded in parallel, in bounded memory.
 //!
 //! One task walks the chain of certificates, a step ahead, and cuts it into batches. Each batch
-//! reserves its bytes in the auditor's buffer, and runs as a task of its own. The stream drains the
-//! batches in order.
+//! reserves its bytes in the auditor's buffer and in the reader's download window, and runs as a task
+//! of its own. The stream drains the batches in order.
 
 use super::Auditor;
 use super::chain::{BrokenLink, ChainCursor, ChainEvent, Reported};
 use super::follower::Follower;
-use crate::reader::decode_blob;
+use super::read_ahead::{BatchMemory, BlobSizeEstimate, BlobSizeReporter, count_blob_bytes};
+use crate::reader::{DownloadPermit, decode_blob};
 use crate::{FetchOutcome, ReadError, Reader};
 use bytes::Bytes;
 use certda_core::{
@@ -16,12 +17,10 @@ use certda_core::{
 use futures::future::join;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 
 /// Bounds the batches ahead of the consumer when blobs are too small to fill the buffer.
 const MAX_QUEUED_BATCHES: usize = 64;
-/// Charged to each blob on top of its size: the certificate, and the padding and paths of `k` fragments.
-const BLOB_OVERHEAD_BYTES: usize = 16 << 10;
 
 /// The range of a replay. The default is from sequence 0 to the head.
 #[derive(Clone, Copy, Debug, Default)]
@@ -181,9 +180,9 @@ impl Auditor {
         mut cursor: ChainCursor,
         sender: mpsc::Sender<ItemStream>,
     ) -> Option<()> {
-        let mut events = Vec::new();
+        let (mut events, mut blob_size) = (Vec::new(), BlobSizeEstimate::default());
         loop {
-            let sending = self.send_events(events, &sender);
+            let sending = self.send_events(events, &mut blob_size, &sender);
             let (sent, next_events) = join(sending, cursor.read_events()).await;
             sent?;
             events = match next_events {
@@ -196,6 +195,7 @@ impl Auditor {
     async fn send_events(
         &self,
         events: Vec<ChainEvent>,
+        blob_size: &mut BlobSizeEstimate,
         sender: &mpsc::Sender<ItemStream>,
     ) -> Option<()> {
         for event in events {
@@ -206,7 +206,7 @@ impl Auditor {
                 ChainEvent::States(mut states) => {
                     while !states.is_empty() {
                         let slot = sender.reserve().await.ok()?;
-                        slot.send(self.start_batch(&mut states).await?);
+                        slot.send(self.start_batch(&mut states, blob_size).await?);
                     }
                 }
             }
@@ -214,34 +214,40 @@ impl Auditor {
         Some(())
     }
 
-    /// Starts fetching the first of `states`, and removes them. Until a blob's size is known, one
-    /// blob takes half of the buffer.
-    async fn start_batch(&self, states: &mut Vec<Verified<Certificate>>) -> Option<ItemStream> {
-        let estimate = self.reader.get_blob_size_estimate();
-        let blob_bytes = estimate.map_or(self.buffer_bytes / 2, |size| size + BLOB_OVERHEAD_BYTES);
-        let blob_count = (self.batch_bytes / blob_bytes).clamp(1, states.len());
-        let reserved_bytes = self.buffer_bytes.min(blob_count * blob_bytes);
-        let permit_count = u32::try_from(reserved_bytes).ok()?;
-        let permit = self.buffer.clone().acquire_many_owned(permit_count).await;
+    /// Starts fetching the first of `states`, and removes them.
+    async fn start_batch(
+        &self,
+        states: &mut Vec<Verified<Certificate>>,
+        blob_size: &mut BlobSizeEstimate,
+    ) -> Option<ItemStream> {
+        let blob_bytes = blob_size.wait_for_estimate().await;
+        let memory = self.reserve_batch(blob_bytes, states.len()).await?;
+        let permit = acquire_download_permit(&self.reader, memory.max_bytes).await;
         let batch = Batch {
-            reader: self.reader.clone(),
-            states: states.drain(..blob_count).collect(),
-            max_bytes: reserved_bytes,
+            reader: memory.reader.clone(),
+            states: states.drain(..memory.blob_count).collect(),
+            max_bytes: memory.max_bytes,
+            size_reporter: blob_size.create_reporter(),
         };
         let (sender, receiver) = mpsc::channel(1);
-        self.spawn_producer(sender.clone(), batch.read_all(sender));
-        Some(drain_batch(receiver, permit.ok()?))
+        self.spawn_producer(sender.clone(), batch.read_all(sender, permit));
+        Some(drain_batch(receiver, memory))
     }
+}
+
+async fn acquire_download_permit(reader: &Reader, byte_count: usize) -> DownloadPermit {
+    let window = &reader.download_window;
+    window.acquire_permit(reader.client(), byte_count).await
 }
 
 fn receive_all<T>(mut receiver: mpsc::Receiver<T>) -> impl Stream<Item = T> {
     stream::poll_fn(move |context| receiver.poll_recv(context))
 }
 
-/// Holds `permit` until the consumer has taken the batch's last item.
-fn drain_batch(receiver: mpsc::Receiver<ReplayResult>, permit: OwnedSemaphorePermit) -> ItemStream {
+/// Holds `memory` until the consumer has taken the batch's last item.
+fn drain_batch(receiver: mpsc::Receiver<ReplayResult>, memory: BatchMemory) -> ItemStream {
     let items = receive_all(receiver).inspect(move |_| {
-        let _held_permit = &permit;
+        let _held_memory = &memory;
     });
     items.boxed()
 }
@@ -250,19 +256,32 @@ struct Batch {
     reader: Reader,
     states: Vec<Verified<Certificate>>,
     max_bytes: usize,
+    size_reporter: BlobSizeReporter,
 }
 
 impl Batch {
     /// Takes one fetch unless the blobs are larger than estimated. Each block is sent as soon as it
     /// is decoded, so that a fast consumer frees its buffer for the next one.
-    async fn read_all(mut self, sender: mpsc::Sender<ReplayResult>) -> Option<()> {
+    async fn read_all(
+        mut self,
+        sender: mpsc::Sender<ReplayResult>,
+        permit: DownloadPermit,
+    ) -> Option<()> {
+        let mut first_permit = Some(permit);
         while !self.states.is_empty() {
             // A further fetch waits until the consumer has received the last one's blocks.
             drop(sender.reserve().await.ok()?);
+            let permit = match first_permit.take() {
+                Some(permit) => permit,
+                None => acquire_download_permit(&self.reader, self.max_bytes).await,
+            };
             let states = self.states.iter();
             let blob_ids: Vec<_> = states.map(|state| state.subject.blob_id()).collect();
             let fetch = self.reader.fetch_fragments(&blob_ids, self.max_bytes, &[]);
             let mut outcomes = fetch.await;
+            let sizes = outcomes.iter().filter_map(count_blob_bytes);
+            self.size_reporter.report_size(sizes.clone().max());
+            permit.record_delivery(sizes.sum());
             if outcomes.is_empty() {
                 // The reader's reservation has refused the size of a blob.
                 outcomes.push(FetchOutcome::Unavailable { fragment_count: 0 });

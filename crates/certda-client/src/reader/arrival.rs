@@ -2,6 +2,7 @@
 
 use super::blob_fetch::CheckedAnswer;
 use super::fragment_check::check_fragment_answer;
+use super::hedging::Progress;
 use certda_core::{BlobId, FragmentAnswer, Network, Timestamp, ValidatorIndex};
 use std::collections::BTreeSet;
 use tokio::time::Instant;
@@ -15,6 +16,7 @@ pub(super) struct Call {
     /// Indexes into `Fetch::blob_ids`, ascending.
     pub blob_indexes: Vec<usize>,
     pub sent_at: Instant,
+    pub progress: Progress,
     pub is_late: bool,
     /// Gives no latency sample, or a faulty validator could raise the hedge delay with many short prefixes.
     pub is_follow_up: bool,

@@ -1,12 +1,13 @@
 //! The one fetch routine under reads, replay and repair: many blobs, one request a validator.
 //!
 //! Each blob is requested from `k` validators. A request that fails is replaced at once, and one
-//! that outlasts the hedge delay is replaced but still awaited.
+//! that is late is replaced but still awaited.
 
 use super::Reader;
 use super::arrival::{Arrival, Call, CheckedArrival, is_check_inline, verify_arrivals};
 use super::blob_fetch::{BlobFetch, CheckedAnswer, FetchOutcome};
 use super::fragment_check::{count_fragment_bytes, is_full_response, parse_fragments_response};
+use super::hedging::{HedgeTimer, Progress};
 use super::holder_order::{HolderPreference, order_systematic_first};
 use super::ranking::{Failure, MAX_HEDGE_DELAY, MIN_HEDGE_DELAY};
 use super::retry::Attempt;
@@ -19,7 +20,7 @@ use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
@@ -31,6 +32,9 @@ const SLOW_LINK_TIMEOUT_FACTOR: u32 = 8;
 /// How long an attempt that cannot succeed still collects fragments for the next. Those from
 /// overloaded validators arrive just after the refusals of the others.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
+/// Fragments that are arriving at the deadline are awaited for as long as two of the largest blobs
+/// take at this rate, which is 10 Mbit/s.
+const MIN_LINK_BYTES_PER_SECOND: u64 = 1_250_000;
 
 impl Reader {
     /// Fetches `k` verified fragments for each blob of a non-empty prefix of `blob_ids`, with few
@@ -138,9 +142,7 @@ struct Fetch<'a> {
     /// Includes those of abandoned calls.
     pending_responses: BTreeMap<ValidatorIndex, PendingResponse>,
     started_at: Instant,
-    historical_hedge_delay: Duration,
-    /// Of this fetch's responses with a valid fragment, ascending.
-    latencies: Vec<Duration>,
+    hedge_timer: HedgeTimer,
 }
 
 impl<'a> Fetch<'a> {
@@ -166,8 +168,7 @@ impl<'a> Fetch<'a> {
             responses: FuturesUnordered::new(),
             pending_responses: BTreeMap::new(),
             started_at: Instant::now(),
-            historical_hedge_delay: ranking.compute_hedge_delay().unwrap_or(MIN_HEDGE_DELAY),
-            latencies: Vec::new(),
+            hedge_timer: HedgeTimer::new(ranking.compute_hedge_delay().unwrap_or(MIN_HEDGE_DELAY)),
         }
     }
 
@@ -200,6 +201,7 @@ impl<'a> Fetch<'a> {
                 validator,
                 blob_indexes: vec![0],
                 sent_at: self.started_at,
+                progress: self.start_progress(validator),
                 is_late: true,
                 is_follow_up: true,
             };
@@ -211,6 +213,7 @@ impl<'a> Fetch<'a> {
     async fn run(&mut self) -> Vec<BlobFetch> {
         while !self.blobs.iter().all(BlobFetch::is_finished) {
             self.send_requests();
+            self.hedge_timer.is_correct_validator_awaited = self.is_correct_validator_awaited();
             let arrivals = self.receive_responses().await;
             // Taken before the check, whose duration is not the fault of any validator.
             let now = Instant::now();
@@ -224,14 +227,16 @@ impl<'a> Fetch<'a> {
             // Releases what invalid answers took.
             self.resize_reservation(&[]);
             self.drop_excess_blobs();
-            if now >= self.attempt.deadline {
+            self.handle_timeouts(now);
+            if now >= self.compute_deadline() {
                 break;
             }
-            self.handle_timeouts(now);
             if self.blobs.iter().any(BlobFetch::is_draining) {
                 self.attempt.deadline = self.attempt.deadline.min(now + DRAIN_TIMEOUT);
             }
-            self.add_blobs();
+            if now < self.attempt.deadline {
+                self.add_blobs();
+            }
         }
         self.record_results();
         std::mem::take(&mut self.blobs)
@@ -299,6 +304,7 @@ impl<'a> Fetch<'a> {
                 validator,
                 blob_indexes,
                 sent_at,
+                progress: self.start_progress(validator),
                 is_late: false,
                 is_follow_up: false,
             });
@@ -328,19 +334,41 @@ impl<'a> Fetch<'a> {
         self.calls.insert(call_id, call);
     }
 
-    /// Follows this fetch's own latencies when they are higher than usual, as for large blobs.
-    /// Before the first fragment a hedge is of little use: `k` requests include one to an honest
-    /// validator.
-    fn compute_hedge_delay(&self) -> Duration {
-        match self.latencies.get(self.latencies.len() / 2) {
-            Some(&median) => (median * 3).clamp(self.historical_hedge_delay, MAX_HEDGE_DELAY),
-            None => MAX_HEDGE_DELAY,
+    fn count_received_bytes(&self, validator: ValidatorIndex) -> u64 {
+        self.reader.client.transport.count_received_bytes(validator)
+    }
+
+    fn start_progress(&self, validator: ValidatorIndex) -> Progress {
+        Progress::new(self.count_received_bytes(validator), Instant::now())
+    }
+
+    fn is_correct_validator_awaited(&self) -> bool {
+        let max_faulty = self.reader.client.network.thresholds().max_faulty();
+        let calls = self.calls.values().filter(|call| !call.is_late);
+        self.calls.len() > max_faulty
+            && BTreeSet::from_iter(calls.map(|call| call.validator)).len() > max_faulty
+    }
+
+    /// The attempt's deadline, unless a response is arriving over a slow link. Only its progress keeps
+    /// a request from being late after `MAX_HEDGE_DELAY`.
+    fn compute_deadline(&self) -> Instant {
+        let is_arriving = |call: &Call| !call.is_late && call.sent_at.elapsed() > MAX_HEDGE_DELAY;
+        if !self.calls.values().any(is_arriving) || self.blobs.iter().any(BlobFetch::is_draining) {
+            return self.attempt.deadline;
         }
+        let max_blob_bytes = self
+            .reader
+            .client
+            .network
+            .get_latest()
+            .parameters()
+            .max_blob_bytes;
+        self.attempt.deadline + Duration::from_secs(2 * max_blob_bytes / MIN_LINK_BYTES_PER_SECOND)
     }
 
     /// When `call` becomes late or, if it is late, is abandoned.
     fn compute_timeout(&self, call: &Call) -> Instant {
-        let hedge_at = call.sent_at + self.compute_hedge_delay();
+        let hedge_at = (self.hedge_timer).compute_hedge_time(call.sent_at, &call.progress);
         let max_faulty = self.reader.client.network.thresholds().max_faulty();
         match call.is_late {
             false => hedge_at,
@@ -352,7 +380,7 @@ impl<'a> Fetch<'a> {
     /// Waits for a response or the next timeout, and takes every response that is ready.
     async fn receive_responses(&mut self) -> Vec<Arrival> {
         let timeouts = self.calls.values().map(|call| self.compute_timeout(call));
-        let wake_at = timeouts.fold(self.attempt.deadline, Instant::min);
+        let wake_at = timeouts.fold(self.compute_deadline(), Instant::min);
         let mut next = timeout_at(wake_at, self.responses.next()).await.ok();
         let mut arrivals = Vec::new();
         while let Some(Some((call_id, result))) = next {
@@ -437,8 +465,8 @@ impl<'a> Fetch<'a> {
         let is_fragment = |answer| matches!(answer, &Some(CheckedAnswer::Fragment(_)));
         if !call.is_follow_up && answers.iter().any(is_fragment) {
             let latency = now - call.sent_at;
-            let index = self.latencies.partition_point(|&other| other < latency);
-            self.latencies.insert(index, latency);
+            (call.progress).update_bytes(self.count_received_bytes(call.validator), now);
+            self.hedge_timer.record_response(latency, &call.progress);
             let ranking = &self.reader.fragment_ranking;
             ranking.record_success(call.validator, call.sent_at, latency);
         }
@@ -458,7 +486,7 @@ impl<'a> Fetch<'a> {
         });
         if !call.blob_indexes.is_empty() {
             if is_full_response(arrival.fragment_bytes) {
-                call.sent_at = now;
+                (call.sent_at, call.progress) = (now, self.start_progress(call.validator));
             }
             call.is_follow_up = true;
             self.send_call(call);
@@ -482,6 +510,11 @@ impl<'a> Fetch<'a> {
             let Some(mut call) = self.calls.remove(&call_id) else {
                 continue;
             };
+            (call.progress).update_bytes(self.count_received_bytes(call.validator), now);
+            if self.compute_timeout(&call) > now {
+                self.calls.insert(call_id, call);
+                continue;
+            }
             if call.is_late {
                 self.fail_call(&call, Failure::NotServed);
                 continue;

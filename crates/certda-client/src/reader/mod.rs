@@ -21,12 +21,14 @@ mod blob;
 mod blob_fetch;
 mod claims;
 mod current_epoch;
+mod download_window;
 mod encoding_report;
 mod expired_locks;
 mod fetch;
 mod fragment_check;
 mod head;
 mod head_cache;
+mod hedging;
 mod holder_order;
 mod old_states;
 mod pending_headers;
@@ -47,6 +49,7 @@ pub use range_proof::ProveError;
 
 pub(crate) use blob::decode_blob;
 pub(crate) use blob_fetch::CheckedAnswer;
+pub(crate) use download_window::{DownloadPermit, DownloadWindow};
 pub(crate) use fragment_check::{
     check_fragment_answer, count_fragment_bytes, is_full_response, parse_fragments_response,
 };
@@ -108,6 +111,7 @@ pub struct Reader {
     state_ranking: Arc<Ranking>,
     /// The largest blob of the latest fetch, which sizes the first requests of the next.
     blob_size_estimate: Arc<Mutex<Option<usize>>>,
+    pub(crate) download_window: Arc<DownloadWindow>,
     listed_heads: Arc<head_cache::HeadCache>,
     clock_sample: Arc<Mutex<Option<ClockSample>>>,
     resize_reservation: Option<Arc<dyn Fn(u64) -> bool + Send + Sync>>,
@@ -126,6 +130,7 @@ impl Reader {
             fragment_ranking: Arc::new(Ranking::new(thresholds)),
             state_ranking: Arc::new(Ranking::new(thresholds)),
             blob_size_estimate: Arc::default(),
+            download_window: Arc::default(),
             listed_heads: Arc::default(),
             clock_sample: Arc::default(),
             resize_reservation: None,

@@ -1,5 +1,6 @@
 //! An in-process network with real keys, whose stored data and behavior a test sets directly.
 
+use crate::scripted_link::ScriptedLink;
 use crate::scripted_validator::{Behavior, ScriptedValidator};
 use bytes::Bytes;
 use certda_client::{Client, Reader};
@@ -9,7 +10,7 @@ use futures::future::{BoxFuture, FutureExt, pending};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use std::ops::Range;
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -27,6 +28,8 @@ pub struct ScriptedNetwork {
     started_at: Instant,
     this: Weak<Self>,
     has_update: Notify,
+    /// Without it, a response of any size arrives at once.
+    pub downlink: OnceLock<Arc<ScriptedLink>>,
     /// How far the readers' clock is ahead of the true time, in milliseconds.
     pub reader_clock_offset_ms: AtomicI64,
 }
@@ -43,6 +46,7 @@ impl ScriptedNetwork {
         Arc::new_cyclic(|this| Self {
             this: this.clone(),
             has_update: Notify::new(),
+            downlink: OnceLock::new(),
             network: testing::create_network_with_retention(validator_count, retention),
             validators: Mutex::new(vec![ScriptedValidator::default(); keys.len()]),
             keys,
@@ -279,6 +283,10 @@ impl Transport for ScriptedNetwork {
 
     fn notify(&self, _: ValidatorIndex, _: &Request) {}
 
+    fn count_received_bytes(&self, validator: ValidatorIndex) -> u64 {
+        (self.downlink.get()).map_or(0, |link| link.count_received_bytes(validator))
+    }
+
     fn received_bytes(&self) -> u64 {
         0
     }
@@ -308,7 +316,7 @@ impl ScriptedNetwork {
         validator: ValidatorIndex,
         request: &Request,
     ) -> BoxFuture<'static, Result<Response, CallError>> {
-        let mut validators = self.validators.lock();
+        let (mut validators, index) = (self.validators.lock(), validator);
         let neighbor_index = (validator.to_usize() + 1) % validators.len();
         let [validator, neighbor] = validators
             .get_disjoint_mut([validator.to_usize(), neighbor_index])
@@ -323,6 +331,11 @@ impl ScriptedNetwork {
         };
         validator.time = self.get_time(validator.clock_offset_ms);
         match validator.answer_request(request, neighbor) {
+            Some(Ok(response)) if self.downlink.get().is_some() => {
+                let link = self.downlink.get().unwrap();
+                let arrival = link.send_response(index, encode(&response).len(), delay);
+                arrival.map(|()| Ok(response)).boxed()
+            }
             Some(result) => sleep(delay).map(|()| result).boxed(),
             None => pending().boxed(),
         }

@@ -45,6 +45,10 @@ impl Transport for PeerTransport {
         self.transport.notify(validator, request);
     }
 
+    fn count_received_bytes(&self, validator: ValidatorIndex) -> u64 {
+        self.transport.count_received_bytes(validator)
+    }
+
     fn received_bytes(&self) -> u64 {
         self.transport.received_bytes()
     }

@@ -202,6 +202,10 @@ impl Transport for Traced<SharedTransport> {
         self.0.notify_all(validators, request);
     }
 
+    fn count_received_bytes(&self, validator: ValidatorIndex) -> u64 {
+        self.0.count_received_bytes(validator)
+    }
+
     fn received_bytes(&self) -> u64 {
         self.0.received_bytes()
     }

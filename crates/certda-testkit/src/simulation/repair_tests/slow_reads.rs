@@ -19,10 +19,8 @@ async fn post_blocks(world: &Arc<World>, block_count: u64, block_bytes: usize) -
     writer.app_id()
 }
 
-/// Each request for a range waits for the log's next sync, in one of its connection's 8 slots.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: reads by sequence wait for unrelated commits")]
-async fn known_issue_reads_by_sequence_do_not_wait_for_the_commits_of_another_app() {
+async fn reads_by_sequence_do_not_wait_for_the_commits_of_another_app() {
     let world = start_network_with_commit_delay(4, &[], PARAMETERS, 400).await;
     let (app_id, reader) = (post_blocks(&world, 1, 100).await, create_reader(&world));
     let measure_read = async |index: u32| {
@@ -40,16 +38,12 @@ async fn known_issue_reads_by_sequence_do_not_wait_for_the_commits_of_another_ap
 
     let (latency, ()) = futures::join!(measure_max_latency(), post_blobs(&world, 100, None));
     finish_test(&world);
-    assert!(
-        latency < SECOND / 20,
-        "known issue: reads by sequence wait for unrelated commits, for up to {latency:?}"
-    );
+    assert!(latency < SECOND / 20, "{latency:?}");
 }
 
-/// A block takes a 30th of the timeout on this link, and the replay requests all blocks at once.
+/// A block takes a 30th of the timeout on this link, and all blocks fit in the buffer of the replay.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a replay fails on a slow link")]
-async fn known_issue_a_replay_succeeds_on_a_link_on_which_each_block_is_readable() {
+async fn a_replay_succeeds_on_a_link_on_which_each_block_is_readable() {
     let (block_count, block_bytes) = (200, 40_000);
     let world = start_custom_network(4, &[], None).await;
     let app_id = post_blocks(&world, block_count, block_bytes).await;
@@ -64,8 +58,5 @@ async fn known_issue_a_replay_succeeds_on_a_link_on_which_each_block_is_readable
     let items = auditor.replay_app(app_id, ReplayOptions::default());
     let error = (items.collect::<Vec<_>>().await.into_iter()).find_map(Result::err);
     finish_test(&world);
-    assert!(
-        error.is_none(),
-        "known issue: a replay fails on a slow link: {error:?}"
-    );
+    assert!(error.is_none(), "{error:?}");
 }

@@ -1,0 +1,118 @@
+//! Reads and replays whose limit is the reader's own downlink.
+
+use crate::scripted_link::ScriptedLink;
+use crate::scripted_network::{ScriptedNetwork, TIMEOUT};
+use crate::scripted_validator::Behavior;
+use certda_client::{Auditor, ReplayItem, ReplayOptions};
+use certda_core::{AppId, ValidatorIndex};
+use futures::StreamExt;
+use futures::future::{join_all, ready};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
+
+const MEGABIT: f64 = 125_000.0;
+
+fn start_link(network: &ScriptedNetwork, bytes_per_second: f64) -> Arc<ScriptedLink> {
+    (network
+        .downlink
+        .get_or_init(|| ScriptedLink::start(bytes_per_second)))
+    .clone()
+}
+
+/// Requires 80% of the link for `transfer`, and at most 1.2 times its `payload_bytes`.
+async fn check_link_use(
+    network: &ScriptedNetwork,
+    bytes_per_second: f64,
+    payload_bytes: usize,
+    transfer: impl Future<Output = ()>,
+) {
+    let validator_count = network.network.validators().len();
+    let round_trip = Duration::from_millis(50);
+    network.set_behavior(0..validator_count, Behavior::Distant { round_trip });
+    let (link, started_at) = (start_link(network, bytes_per_second), Instant::now());
+    transfer.await;
+    let link_share = payload_bytes as f64 / (bytes_per_second * started_at.elapsed().as_secs_f64());
+    let download_ratio = link.count_requested_bytes() / payload_bytes as f64;
+    assert!(
+        link_share >= 0.8 && download_ratio <= 1.2,
+        "{validator_count} validators at {bytes_per_second} B/s: {link_share} of the link, and \
+         {download_ratio} times the payload"
+    );
+}
+
+fn create_chain(network: &ScriptedNetwork, block_count: usize, block_bytes: usize) -> AppId {
+    let app_id = network.add_app().app_id();
+    for _ in 0..block_count {
+        network.append_block(app_id, block_bytes);
+    }
+    app_id
+}
+
+async fn count_blocks(auditor: Auditor, app_id: AppId) -> usize {
+    let items = auditor.replay_app(app_id, ReplayOptions::default());
+    let is_block = |item: &_| ready(matches!(item, ReplayItem::Block { .. }));
+    items.map(Result::unwrap).filter(is_block).count().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_read_that_outlasts_the_timeout_downloads_its_blob_once() {
+    const SIZE: usize = 16 << 20;
+    assert!(SIZE as f64 / (10.0 * MEGABIT) > TIMEOUT.as_secs_f64());
+    for validator_count in [4, 16, 100] {
+        let network = ScriptedNetwork::new(validator_count);
+        let (blob_id, bytes) = network.store_blob(AppId::ZERO, SIZE);
+        let read =
+            async { assert!(network.create_reader().get_blob(blob_id).await.unwrap() == bytes) };
+        check_link_use(&network, 10.0 * MEGABIT, SIZE, read).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_fills_a_narrow_link_and_downloads_each_block_once() {
+    for (validator_count, megabits, block_count, block_bytes) in [
+        (4, 100.0, 100, 512 << 10),
+        (16, 10.0, 60, 512 << 10),
+        (16, 10.0, 5, 4 << 20),
+        (100, 20.0, 30, 512 << 10),
+    ] {
+        let network = ScriptedNetwork::new(validator_count);
+        let app_id = create_chain(&network, block_count, block_bytes);
+        let auditor = Auditor::new(network.create_reader(), 6);
+        let replay = async { assert_eq!(count_blocks(auditor, app_id).await, block_count) };
+        let payload_bytes = block_count * block_bytes;
+        check_link_use(&network, megabits * MEGABIT, payload_bytes, replay).await;
+    }
+}
+
+/// As a gateway's ranges do, each has its own auditor. The apps' block sizes differ.
+#[tokio::test(start_paused = true)]
+async fn concurrent_replays_of_one_reader_share_a_narrow_link() {
+    let network = ScriptedNetwork::new(7);
+    let sizes = [16, 64, 128, 256, 512, 512, 1024, 2048].map(|size| size << 10);
+    let app_ids = sizes.map(|size| create_chain(&network, 8, size));
+    let reader = network.create_reader();
+    let replays = app_ids.map(|app_id| count_blocks(Auditor::new(reader.clone(), 8), app_id));
+    let replays = async { assert_eq!(join_all(replays).await, [8; 8]) };
+    let payload_bytes = 8 * sizes.iter().sum::<usize>();
+    check_link_use(&network, 10.0 * MEGABIT, payload_bytes, replays).await;
+}
+
+/// The blob takes 0.07 s or 3.4 s on the link. A liar sends just enough not to be silent, or nothing.
+#[tokio::test(start_paused = true)]
+async fn liars_that_send_slowly_delay_a_read_little() {
+    for (megabits, max_seconds) in [(500.0, 0.5), (10.0, 10.0)] {
+        for (first_liar, liar_rate) in (0..16).step_by(4).zip([0.0, 5e3, 2e4, 5e3]) {
+            let network = ScriptedNetwork::new(16);
+            let (blob_id, _) = network.store_blob(AppId::ZERO, 4 << 20);
+            let link = start_link(&network, megabits * MEGABIT);
+            for index in first_liar..first_liar + 5 {
+                link.limit_validator(ValidatorIndex(index % 16), liar_rate);
+            }
+            let started_at = Instant::now();
+            network.create_reader().get_blob(blob_id).await.unwrap();
+            let seconds = started_at.elapsed().as_secs_f64();
+            assert!(seconds < max_seconds, "{megabits} {first_liar}: {seconds}");
+        }
+    }
+}
