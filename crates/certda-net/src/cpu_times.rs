@@ -1,6 +1,8 @@
 //! How busy the CPUs are that this process may run on.
 
 /// Cumulative times of all those CPUs, in any unit. They include other processes.
+///
+/// Time that a hypervisor has stolen is in neither. It delays a process that has idle CPUs, too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CpuTimes {
     pub busy: u64,
@@ -30,8 +32,8 @@ pub(crate) fn read_cpu_times() -> CpuTimes {
 
 #[cfg(target_os = "linux")]
 fn parse_cpu_times(text: &str, is_allowed: impl Fn(usize) -> bool) -> CpuTimes {
-    /// The later fields are the time of guests, which the first ones include.
-    const FIELD_COUNT: usize = 8;
+    /// The later fields are `steal`, and the time of guests, which the first ones include.
+    const FIELD_COUNT: usize = 7;
     /// `idle` and `iowait`.
     const IDLE_FIELDS: [usize; 2] = [3, 4];
     let mut times = CpuTimes::default();
@@ -55,10 +57,16 @@ mod tests {
     #[test]
     fn only_the_allowed_cpus_count() {
         let text = "cpu  9 9 9 9 9 9 9 9 9 9\ncpu0 9 9 9 9 9 9 9 9 9 9\n\
-                    cpu1 1 2 3 70 5 6 7 6 9 9\nintr 9 9\n";
+                    cpu1 1 2 3 70 5 6 13 0 9 9\nintr 9 9\n";
         let times = parse_cpu_times(text, |cpu| cpu == 1);
         assert_eq!(times, CpuTimes { busy: 25, idle: 75 });
         assert_eq!(times.compute_utilization(CpuTimes::default()), 0.25);
         assert_eq!(times.compute_utilization(times), 0.0);
+    }
+
+    #[test]
+    fn stolen_time_is_neither_busy_nor_idle() {
+        let times = parse_cpu_times("cpu0 30 0 0 30 0 0 0 40 0 0\n", |_| true);
+        assert_eq!(times, CpuTimes { busy: 30, idle: 30 });
     }
 }
