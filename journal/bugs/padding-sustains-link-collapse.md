@@ -11,4 +11,4 @@ BBR's window, outside the writer's congestion window. The losses made connection
 **Cost,** from the [earlier measurements](../tcp-idle-restart.md#the-remaining-009-round-trips): a fragment on a distant link is paced over 0.09 round trips instead of 0.045, which is 9 ms at 200 ms.
 The first fragment on a connection takes a second round trip.
 
-**Test.** `a_near_peer_and_a_socket_with_bbr_get_no_frames` covers the remaining empty frames. The collapse needs the kernel's TCP behind a rate limit, so the independent test's script was run again, and passes.
+**Test.** `a_new_connection_to_a_distant_validator_carries_only_its_requests`, in a network namespace. The independent test's script passes too.

@@ -1,6 +1,7 @@
 //! The pool and the server over loopback sockets.
 #![allow(clippy::unwrap_used)]
 
+mod distant_link;
 mod epochs;
 mod fixture;
 mod headers;
