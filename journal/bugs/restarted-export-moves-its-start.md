@@ -4,24 +4,31 @@
 
 **Symptom.** An export with `--app-id` and `--since 3s` ended before its first block. The next run started three seconds before its own time, and everything exited with 0.
 
-**Cause.** Until its first block, an export of chosen apps took its start from the latest run. A run that found no quorum recorded no start at all, with `--all` too.
+**Cause.** Until its first block, an export of chosen apps took its start from the latest run.
 
-**Fix.** A later run can only lower the start, however it selects the apps. Before its first read, a run stores the time of `--since` in the manifest's `unresolved_since`,
-until some run has turned it into sequences. Only the local clock is known then, so the next run takes the earlier of that time and its own. Earlier releases ignore the field.
+**Fix.** A later run can only lower a recorded start, however it selects the apps. A run records its start once the validators have answered, syncs it, and then logs it unless it is sequence 0.
+A run that ends before that records no start, and its error says so. A follower that waits through an outage counts `--since` and `--from oldest` from its own start, by the monotonic clock.
 
-An independent review showed two gaps in that. A run for another app cleared the field, and a refused `--since` in the future kept a later run from setting it.
-The field now holds the earliest time, and stays until every selected app has its start.
+## What failed: a start for runs that reached no validator
 
-A second review showed that a failed first run without `--since` recorded nothing, and that a later `--from` ignored the field. Such a run now stores its first sequence in `unresolved_from`.
-A later run for the same apps starts at the lowest of the three.
+Four versions of the manifest stored what such a run had been asked for, and an independent test broke each.
 
-A third review showed that both fields were shared by all apps: one app's failed run moved the start of another to 0, or made its `--since` a usage error.
-A failed run also did not lower the start of an export without a block, and did not date `--from oldest`.
-`unresolved_starts` replaces both fields. It has one record for each selected app and one for `--all`, with the time of `--since`, the first sequence and the time of the run.
-Every run writes its record, and removes it in the checkpoint that has its requests. The next run subtracts the record's age from the validators' time to date `--from oldest`.
+| Version | Bug |
+|---|---|
+| The time of `--since` | A run for another app cleared it, and a refused time in the future stayed |
+| The earliest such time | A run without `--since` recorded nothing, and a later `--from` ignored the field |
+| That time and a sequence | One app's failed run moved the start of another, or made its `--since` a usage error |
+| Both and the run's time, for each app | With a local clock that was ahead, a later run skipped a block with exit code 0. Another gave a false exit code 4 |
+
+The last cannot be repaired. `--since AGE` and `--from oldest` name a time of the validators, and a run that has heard none has only the local clock, which must decide no verdict.
+So the mechanism is removed. No release had it.
+
+| Rejected | Reason |
+|---|---|
+| Refuse a relative start after a failed run | One outage would stop a periodic job until an operator acts |
+| Start at sequence 0 after a failed run | It exports a whole history that nobody asked for, or exits with 4 for ever if that has expired |
 
 **Cost.** An export without a block can no longer be moved forward with `--from`. That takes another directory.
-After a failed first run, `--from oldest` counts deleted blocks that it cannot date as possibly missed.
+After a first run that failed with exit code 3 and no start, a relative start counts from the next run.
 
-**Tests.** `a_failed_run_does_not_move_the_start_of_another_app`, `an_unresolved_start_is_no_usage_error_for_another_app`, `a_failed_run_lowers_the_start_of_an_export_without_a_block`,
-`from_oldest_accepts_no_block_that_expired_after_a_failed_first_run`, `a_later_run_does_not_move_the_start_of_an_export`, `a_first_run_that_reads_no_head_sets_the_start_of_its_own_app` and `neither_a_refused_run_nor_another_app_moves_an_unresolved_start`.
+**Tests.** `a_later_run_does_not_move_the_start_of_an_export`, `a_run_that_reads_no_head_records_no_start_and_says_so` and `a_follower_that_starts_in_an_outage_dates_its_export_from_its_own_start`.

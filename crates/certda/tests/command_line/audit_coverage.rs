@@ -1,9 +1,9 @@
 //! An audit passes only if it has covered its range, on the validators' chain.
 
 use crate::audit::{post_blocks, post_invalid_block, run_lines};
-use crate::audit_export::assert_verified_range;
+use crate::audit_export::{assert_verified_range, read_manifest};
 use crate::forced_recovery::call_validator;
-use crate::harness::{Workspace, assert_exit_code, format_root, get_text, wait_until};
+use crate::harness::{Workspace, assert_exit_code, format_root, wait_until};
 use crate::heads::post_without_submission;
 use certda_client::{KeyRole, read_key_file, read_network_file};
 use certda_core::*;
@@ -228,132 +228,69 @@ fn a_later_run_does_not_move_the_start_of_an_export() {
         workspace.run_json(&format!("{first_replay} --output-dir export"))["block_count"],
         0
     );
-    // This run cannot find the sequence at which it starts.
-    workspace.run_json("localnet pause --dir net 0 1");
-    run_lines(
-        &workspace,
-        &format!("{first_replay} --output-dir unresolved --timeout 1s"),
-        3,
-    );
-    workspace.run_json("localnet resume --dir net 0 1");
     post_blocks(&workspace, 1..3);
-    for directory in ["export", "unresolved"] {
-        workspace.run_json(&format!("{replay} --since 1ms --output-dir {directory}"));
-        assert_verified_range(&workspace, directory, 1, 2);
-    }
+    workspace.run_json(&format!("{replay} --since 1ms --output-dir export"));
+    assert_verified_range(&workspace, "export", 1, 2);
 }
 
 #[test]
-fn neither_a_refused_run_nor_another_app_moves_an_unresolved_start() {
-    let workspace = Workspace::with_localnet("--apps 2");
-    let other_app = workspace.run_json("app show --app-dir net/apps/app-1");
-    let (app_id, other_id) = (workspace.get_app_id(), get_text(&other_app, "app_id"));
-    let run_replay = |app_id: &str, flags: &str, exit_code| {
-        let replay = format!("audit replay --app-id {app_id} --output-dir export {flags}");
-        assert_exit_code(&workspace.run_command(&replay), exit_code);
-    };
-    post_blocks(&workspace, 0..2);
-    run_replay(&app_id, "--since 2999-01-01T00:00:00Z", 2);
-    workspace.run_json("localnet pause --dir net 0 1");
-    run_replay(&app_id, "--since 1h --timeout 1s", 3);
-    workspace.run_json("localnet resume --dir net 0 1");
-    // That app has no state.
-    run_replay(&other_id, "--since 1ms", 4);
-    run_replay(&app_id, "--since 1ms", 0);
-    assert_verified_range(&workspace, "export", 0, 1);
-}
-
-#[test]
-fn a_first_run_that_reads_no_head_sets_the_start_of_its_own_app() {
-    let workspace = Workspace::with_localnet("--apps 2");
-    let other_app = workspace.run_json("app show --app-dir net/apps/app-1");
-    let selection = format!("--app-id {}", workspace.get_app_id());
-    let other_selection = format!("--app-id {}", get_text(&other_app, "app_id"));
-    let cases = [
-        (selection.clone(), "--since 1ms", 0),
-        (format!("{selection} --from 1"), "--from 2", 1),
-        (format!("{selection} --since 1h"), "--from 2", 0),
-        ("--all".to_owned(), "--from 2", 0),
-        (other_selection, "--from 2", 2),
-    ];
-    let run_replay = |index: usize, flags: String, exit_code| {
-        let replay = format!("audit replay --output-dir export-{index} {flags}");
-        assert_exit_code(&workspace.run_command(&replay), exit_code);
-    };
-    post_blocks(&workspace, 0..3);
-    workspace.run_json("localnet pause --dir net 0 1");
-    for (index, (first_flags, ..)) in cases.iter().enumerate() {
-        run_replay(index, format!("{first_flags} --timeout 100ms"), 3);
-    }
-    workspace.run_json("localnet resume --dir net 0 1");
-    for (index, (_, later_flags, first_sequence)) in cases.into_iter().enumerate() {
-        let replay = format!("audit replay --output-dir export-{index} {selection} {later_flags}");
-        let block_count = &workspace.run_json(&replay)["block_count"];
-        assert_eq!(*block_count, 3 - first_sequence, "case {index}");
-    }
-}
-
-#[test]
-fn an_unresolved_start_is_no_usage_error_for_another_app() {
-    let workspace = Workspace::with_localnet("--apps 2");
-    let other_app = workspace.run_json("app show --app-dir net/apps/app-1");
-    let (app_id, other_id) = (workspace.get_app_id(), get_text(&other_app, "app_id"));
-    let replay = "audit replay --output-dir export";
-    post_blocks(&workspace, 0..3);
-    workspace.run_json(&format!("{replay} --app-id {app_id} --from 2"));
-    workspace.run_json("localnet pause --dir net 0 1");
-    let failing_replay = format!("{replay} --app-id {other_id} --since 1h --timeout 100ms");
-    assert_exit_code(&workspace.run_command(&failing_replay), 3);
-    workspace.run_json("localnet resume --dir net 0 1");
-    // The app's export starts at 2, so `--since` must not start before that.
-    let head = workspace.run_json(&format!("head --app-id {app_id}"));
-    let since = head["timestamp_ms"].as_u64().unwrap() + 1;
-    workspace.run_json(&format!("{replay} --all --since {since}"));
-}
-
-#[test]
-fn a_failed_run_does_not_move_the_start_of_another_app() {
-    let workspace = Workspace::with_localnet("--apps 2");
-    let other_app = workspace.run_json("app show --app-dir net/apps/app-1");
-    let (app_id, other_id) = (workspace.get_app_id(), get_text(&other_app, "app_id"));
-    let replay = "audit replay --output-dir export";
-    let app_replay = format!("{replay} --app-id {app_id} --from 2");
-    post_blocks(&workspace, 0..3);
-    workspace.run_json("localnet pause --dir net 0 1");
-    for command in [&format!("{replay} --app-id {other_id}"), &app_replay] {
-        run_lines(&workspace, &format!("{command} --timeout 100ms"), 3);
-    }
-    workspace.run_json("localnet resume --dir net 0 1");
-    assert_eq!(workspace.run_json(&app_replay)["block_count"], 1);
-}
-
-#[test]
-fn a_failed_run_lowers_the_start_of_an_export_without_a_block() {
+fn a_run_that_reads_no_head_records_no_start_and_says_so() {
     let workspace = Workspace::with_localnet("--apps 1");
     let app = format!("--app-id {}", workspace.get_app_id());
-    // The selection of the runs with `--from 3`, the failed run's flags, and the expected start.
-    let cases = [
-        (app.as_str(), format!("{app} --from 1"), 1),
-        (app.as_str(), format!("{app} --since 1h"), 0),
-        (app.as_str(), "--all --from 2".to_owned(), 2),
-        ("--all", format!("{app} --from 1"), 1),
-        ("--all", "--all".to_owned(), 0),
+    let failed_flags = [
+        format!("{app} --from 1"),
+        format!("{app} --since 1h"),
+        "--all --from oldest".to_owned(),
+        "--all".to_owned(),
     ];
-    let format_replay = |index: usize| format!("audit replay --output-dir export-{index}");
+    let run_replay = |index: usize, flags: &str, exit_code| {
+        let output =
+            workspace.run_command(&format!("audit replay --output-dir export-{index} {flags}"));
+        assert_exit_code(&output, exit_code);
+        String::from_utf8(output.stderr).unwrap()
+    };
     post_blocks(&workspace, 0..3);
-    for (index, (selection, ..)) in cases.iter().enumerate() {
-        workspace.run_json(&format!("{} {selection} --from 3", format_replay(index)));
-    }
     workspace.run_json("localnet pause --dir net 0 1");
-    for (index, (_, flags, _)) in cases.iter().enumerate() {
-        let replay = format!("{} {flags} --timeout 100ms", format_replay(index));
-        run_lines(&workspace, &replay, 3);
+    for (index, flags) in failed_flags.iter().enumerate() {
+        let log = run_replay(index, &format!("{flags} --timeout 100ms"), 3);
+        assert!(
+            log.contains("exported nothing and recorded no start"),
+            "{log}"
+        );
+        run_lines(
+            &workspace,
+            &format!("audit verify-export export-{index}"),
+            3,
+        );
     }
     workspace.run_json("localnet resume --dir net 0 1");
-    for (index, (selection, _, first_sequence)) in cases.iter().enumerate() {
-        let summary = workspace.run_json(&format!("{} {selection} --from 3", format_replay(index)));
-        assert_eq!(summary["block_count"], 3 - first_sequence, "case {index}");
+    for index in 0..failed_flags.len() {
+        let log = run_replay(index, "--all --from 2", 0);
+        assert!(log.contains("first_sequence=2"), "{log}");
+        assert_verified_range(&workspace, &format!("export-{index}"), 2, 2);
     }
+}
+
+#[test]
+fn a_follower_that_starts_in_an_outage_dates_its_export_from_its_own_start() {
+    let workspace = Workspace::with_localnet("--apps 1 --retention 1h");
+    post_blocks(&workspace, 0..1);
+    workspace.run_json("localnet pause --dir net 0 1");
+    let replay = "audit replay --all --follow --from oldest --output-dir export --timeout 1s";
+    let mut follower = workspace.build_command(replay).spawn().unwrap();
+    let mut lines = BufReader::new(follower.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("retrying")));
+    let outage_time = get_system_environment().now();
+    workspace.run_json("localnet resume --dir net 0 1");
+    let request_path = format!(
+        "/position/requests/{}/initial_time_ms",
+        workspace.get_app_id()
+    );
+    let get_initial_time = || read_manifest(&workspace).pointer(&request_path)?.as_u64();
+    wait_until(|| get_initial_time().is_some());
+    kill_process(Pid::from_child(&follower), Signal::KILL).unwrap();
+    follower.wait().unwrap();
+    assert!(get_initial_time() < Some(outage_time.0));
 }
 
 #[test]

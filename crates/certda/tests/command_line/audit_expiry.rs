@@ -167,20 +167,6 @@ fn from_oldest_accepts_no_block_that_was_retained_at_the_start() {
 
 /// At most 16 apps are read at once, so a 17th shows that chains are interleaved.
 #[test]
-fn from_oldest_accepts_no_block_that_expired_after_a_failed_first_run() {
-    let workspace = Workspace::with_localnet(NETWORK_FLAGS);
-    let replay = "audit replay --all --from oldest --output-dir export";
-    workspace.run_json("localnet pause --dir net 0 1");
-    run_lines(&workspace, &format!("{replay} --timeout 100ms"), 3);
-    workspace.run_json("localnet resume --dir net 0 1");
-    post_blocks(&workspace, 0..1);
-    wait_until_expired(&workspace, 0);
-    post_blocks(&workspace, 1..2);
-    run_lines(&workspace, replay, 4);
-    run_lines(&workspace, "audit verify-export export --from oldest", 4);
-}
-
-#[test]
 fn with_a_retention_no_app_waits_for_the_whole_chains_of_others() {
     let workspace = Workspace::with_localnet("--apps 32 --retention 1h");
     workspace.run_json("bench --apps-dir net/apps --apps 32 --size 1KiB --rate 10 --duration 2s");

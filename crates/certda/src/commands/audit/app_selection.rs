@@ -2,14 +2,12 @@
 
 use super::export::get_sequence;
 use super::replay_arguments::ReplayArguments;
-use super::unresolved_start::{UnresolvedStarts, get_minimum};
 use crate::exit::ExitReason;
 use anyhow::{Context, Result};
 use certda_client::{AppView, ReadError, Reader, StateEvent};
 use certda_core::{AppId, Timestamp};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -25,7 +23,7 @@ pub struct SelectedApp {
     pub state_count: u64,
     /// The sequence after the last one that may have been acknowledged without a submitted certificate, or 0.
     pub locked_end_sequence: u64,
-    /// Where `--since` starts, or that of an earlier run if it is lower.
+    /// Where `--since` starts.
     pub first_sequence: Option<u64>,
     /// Whether the validators have neither a grant nor a state of it.
     pub is_unknown: bool,
@@ -36,7 +34,6 @@ pub struct AppSelector {
     reader: Reader,
     /// Once the validators' time is known.
     since: Option<Timestamp>,
-    earlier_starts: Arc<UnresolvedStarts>,
     /// Whether `--all` omits the apps that have done nothing since then. An export needs them all.
     skips_idle_apps: bool,
 }
@@ -53,20 +50,15 @@ pub async fn wait_for_state_count(reader: &Reader, app_id: AppId) -> u64 {
 }
 
 impl AppSelector {
-    pub fn new(
-        reader: Reader,
-        arguments: &ReplayArguments,
-        earlier_starts: Arc<UnresolvedStarts>,
-    ) -> Self {
+    pub fn new(reader: Reader, arguments: &ReplayArguments) -> Self {
         Self {
             reader,
             since: None,
-            earlier_starts,
             skips_idle_apps: arguments.output_dir.is_none(),
         }
     }
 
-    /// Also returns the validators' time. With `--follow`, it waits through an outage.
+    /// Also returns the validators' time at the start of this call. With `--follow`, it waits through an outage.
     pub async fn select_apps(
         &mut self,
         arguments: &ReplayArguments,
@@ -92,8 +84,9 @@ impl AppSelector {
     ) -> Result<(Vec<SelectedApp>, Timestamp)> {
         let time =
             (self.reader.get_validator_time().await).context("cannot read the validators' time")?;
+        let start_time = time - started_at.elapsed();
         if let Some(since) = arguments.since {
-            let since = since.resolve_time(time - started_at.elapsed());
+            let since = since.resolve_time(start_time);
             if since > time + self.reader.client().network.parameters().clock_allowance {
                 return Err(ExitReason::Usage.to_error(format!(
                     "--since {since} is after the validators' time, {time}"
@@ -105,7 +98,7 @@ impl AppSelector {
             true => self.list_apps().await?.0,
             false => self.look_up_apps(arguments.app_ids.clone()).await?,
         };
-        Ok((apps, time))
+        Ok((apps, start_time))
     }
 
     /// Finds the apps beside `known_ids` that appear after `start_time`. It may repeat one.
@@ -172,16 +165,15 @@ impl AppSelector {
 
     async fn describe_app(&self, app_id: AppId, view: AppView) -> Result<SelectedApp> {
         let state_count = view.next_sequence();
-        let first_sequence =
-            match get_minimum(self.since, self.earlier_starts.get_start(app_id).since) {
-                Some(since) if self.is_before_since(&view, since) => Some(state_count),
-                Some(since) => {
-                    let search = self.reader.find_first_sequence(app_id, since, state_count);
-                    let context = || format!("cannot find where --since starts in app {app_id}");
-                    Some(search.await.with_context(context)?)
-                }
-                None => None,
-            };
+        let first_sequence = match self.since {
+            Some(since) if self.is_before_since(&view, since) => Some(state_count),
+            Some(since) => {
+                let search = self.reader.find_first_sequence(app_id, since, state_count);
+                let context = || format!("cannot find where --since starts in app {app_id}");
+                Some(search.await.with_context(context)?)
+            }
+            None => None,
+        };
         Ok(SelectedApp {
             app_id,
             state_count,

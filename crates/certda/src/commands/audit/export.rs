@@ -13,13 +13,12 @@ use super::part::{
     FIRST_PART_INDEX, MAX_PART_FILES, PartWriter, get_open_path, get_sealed_path,
     is_rename_pending, list_sealed_parts,
 };
-use super::unresolved_start::{UnresolvedStart, UnresolvedStarts};
 use crate::exit::ExitReason;
 use crate::input::read_certificate;
 use crate::units::{parse_positive_duration, parse_size};
 use anyhow::{Context, Result, ensure};
 use certda_client::{ReplayItem, ReplayOptions, create_directory, write_file_atomically};
-use certda_core::{AppId, Artifact, Certificate, Network, SharedNetwork, Timestamp};
+use certda_core::{AppId, Artifact, Certificate, Network, SharedNetwork};
 use certda_net::{JobClass, get_system_environment};
 use futures::future::{BoxFuture, FutureExt};
 use std::collections::BTreeMap;
@@ -124,28 +123,14 @@ impl Export {
     }
 
     /// Durably records that the run for `app_ids`, or for all apps if it is empty, has not read their heads, so that
-    /// a kill at any later time leaves them unverified. A refused range records nothing. `since` and `now` are by the local clock.
-    ///
-    /// Returns the starts of earlier runs that read no head, for the apps whose export has not begun.
+    /// a kill at any later time leaves them unverified. A refused range records nothing.
     pub async fn begin_run(
         &mut self,
         app_ids: &[AppId],
         from: Option<Start>,
         to: Option<u64>,
-        since: Option<Timestamp>,
-        now: Timestamp,
-    ) -> Result<UnresolvedStarts> {
+    ) -> Result<()> {
         self.check_range(app_ids, from, to)?;
-        let mut earlier = self.position.unresolved_starts.clone();
-        for (&app_id, _) in self.apps.iter().filter(|(_, app)| app.next_sequence > 0) {
-            earlier.exclude_app(app_id);
-        }
-        let start = UnresolvedStart {
-            since,
-            from: (since.is_none()).then(|| from.and_then(Start::get_sequence).unwrap_or(0)),
-            started_at: Some(now),
-        };
-        self.position.unresolved_starts.add_start(app_ids, start);
         (app_ids.iter()).for_each(|app_id| self.set_unknown_end(*app_id, true));
         self.position.has_unlisted_apps |= app_ids.is_empty();
         // While the run lasts, `verify-export` excuses an unknown end of this app only.
@@ -159,7 +144,7 @@ impl Export {
             )
         })?;
         self.run_lock = Some(run_lock);
-        Ok(earlier)
+        Ok(())
     }
 
     /// An export has no gaps, so `from` must lie within it, and `to` cannot precede it. With
@@ -237,12 +222,6 @@ impl Export {
             request.first_sequence = self.get_app(app_id).map_or(0, |app| app.first_sequence);
         }
         request
-    }
-
-    /// Call it once `app_ids`, or all apps if it is empty, have their requests.
-    pub fn clear_unresolved_starts(&mut self, app_ids: &[AppId]) {
-        self.position.unresolved_starts.remove_starts(app_ids);
-        self.has_changed = true;
     }
 
     pub fn record_request(&mut self, app_id: AppId, request: AppRequest) {

@@ -1,6 +1,5 @@
 //! The manifests and file names of an export, which `docs/formats.md` specifies.
 
-use super::unresolved_start::UnresolvedStarts;
 use crate::exit::ExitReason;
 use crate::input::read_text;
 use anyhow::{Context, Result, ensure};
@@ -55,8 +54,6 @@ pub struct ExportPosition {
     /// From version 3: the `--app-id` of the latest run, or `None` for `--all`.
     #[serde(default)]
     pub selected_app_id: Option<AppId>,
-    #[serde(default, skip_serializing_if = "UnresolvedStarts::is_empty")]
-    pub unresolved_starts: UnresolvedStarts,
 }
 
 /// The blocks of one app that a replay was asked for.

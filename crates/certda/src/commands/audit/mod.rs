@@ -17,7 +17,6 @@ mod relay_state;
 mod replay;
 mod replay_arguments;
 mod signals;
-mod unresolved_start;
 mod verify_export;
 
 pub use pending_evidence::PendingEvidence;

@@ -10,7 +10,6 @@ use super::export::{Export, get_sequence};
 use super::manifest::{AppExport, AppFileNames, AppRequest, SequenceRange};
 use super::replay_arguments::ReplayArguments;
 use super::signals::listen_for_signals;
-use super::unresolved_start::UnresolvedStarts;
 use super::{create_auditor, create_progress_bar};
 use crate::exit::ExitReason;
 use crate::options::GlobalOptions;
@@ -88,7 +87,6 @@ struct Replay {
     reader: Reader,
     auditor: Auditor,
     export: Option<Export>,
-    earlier_starts: Arc<UnresolvedStarts>,
     events: SelectAll<BoxStream<'static, Event>>,
     /// Apart from `events`, so that they do not prolong the replay.
     state_counts: FuturesUnordered<BoxFuture<'static, Event>>,
@@ -127,7 +125,6 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         reader: reader.clone(),
         auditor: create_auditor(reader.clone()),
         export: export.transpose()?,
-        earlier_starts: Arc::default(),
         events: SelectAll::new(),
         state_counts: FuturesUnordered::new(),
         queue: AppQueue::default(),
@@ -143,12 +140,10 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
     };
     let mut signals = listen_for_signals()?;
     if let Some(export) = &mut replay.export {
-        let (arguments, now) = (&replay.arguments, reader.client().environment.now());
-        let since = arguments.since.map(|since| since.resolve_time(now));
-        let run = export.begin_run(&arguments.app_ids, arguments.from, arguments.to, since, now);
-        replay.earlier_starts = Arc::new(run.await?);
+        let arguments = &replay.arguments;
+        (export.begin_run(&arguments.app_ids, arguments.from, arguments.to)).await?;
     }
-    let mut selector = AppSelector::new(reader, &replay.arguments, replay.earlier_starts.clone());
+    let mut selector = AppSelector::new(reader, &replay.arguments);
     let apps = tokio::select! {
         apps = selector.select_apps(&replay.arguments) => apps,
         _ = signals.next() => Err(ExitReason::Unavailable.to_error("interrupted before a quorum answered")),
@@ -156,9 +151,7 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
     match apps {
         Ok((apps, start_time)) => {
             replay.add_apps(apps, Some(start_time));
-            if let Some(export) = &mut replay.export {
-                export.clear_unresolved_starts(&replay.arguments.app_ids);
-            }
+            replay.commit_export_starts().await?;
             if replay.arguments.all && replay.arguments.follow {
                 let apps = selector.watch_apps(replay.apps.keys().copied().collect(), start_time);
                 replay.events.push(apps.map(Event::AppsListed).boxed());
@@ -167,7 +160,10 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         }
         Err(error) => {
             replay.summary.failed_app_count = replay.arguments.app_ids.len();
-            replay.first_error = Some(error);
+            replay.first_error = Some(match replay.export {
+                Some(_) => error.context("this run exported nothing and recorded no start"),
+                None => error,
+            });
         }
     }
     replay.record_unverified_states();
@@ -205,11 +201,12 @@ impl Replay {
             if !self.apps.contains_key(&app_id) {
                 let request = AppRequest {
                     initial_state_count: start_time.map_or(0, |_| app.state_count),
-                    initial_time_ms: start_time
-                        .map_or(0, |time| self.get_initial_time(app_id, time).0),
+                    initial_time_ms: start_time.map_or(0, |time| time.0),
                     initial_gap_end_sequence: 0,
                     undated_end_sequence: 0,
-                    first_sequence: self.get_first_sequence(&app),
+                    first_sequence: (app.first_sequence)
+                        .or(self.arguments.get_from_sequence())
+                        .unwrap_or(0),
                     end_sequence: 0,
                 };
                 let request = (self.export.as_ref())
@@ -223,22 +220,29 @@ impl Replay {
         self.record_unknown_ends();
     }
 
-    /// The validators' time at the first run for `app_id`. If that run read no head, this is
-    /// `start_time` minus its age, so that an offset of the local clock has no effect.
-    fn get_initial_time(&self, app_id: AppId, start_time: Timestamp) -> Timestamp {
-        let now = self.reader.client().environment.now();
-        let started_at = self.earlier_starts.get_start(app_id).started_at;
-        let age_ms = started_at.map_or(0, |started_at| now.0.saturating_sub(started_at.0));
-        start_time - Duration::from_millis(age_ms)
-    }
-
-    /// Where the options or `earlier_starts` start, whatever blocks an export has.
-    fn get_first_sequence(&self, app: &SelectedApp) -> u64 {
-        let from = self.arguments.get_from_sequence().unwrap_or(0);
-        let from = self.arguments.since.is_none().then_some(from);
-        let earlier_from = self.earlier_starts.get_start(app.app_id).from;
-        let starts = [app.first_sequence, from, earlier_from];
-        starts.into_iter().flatten().min().unwrap_or(0)
+    /// Makes the requests durable, and then logs the start of each app that has no exported block,
+    /// unless that start is sequence 0.
+    async fn commit_export_starts(&mut self) -> Result<()> {
+        let Some(export) = &mut self.export else {
+            return Ok(());
+        };
+        export.write_checkpoint().await?;
+        for (&app_id, app) in self
+            .apps
+            .iter()
+            .filter(|(_, app)| app.is_before_first_block)
+        {
+            let (first_sequence, time_ms) =
+                (app.request.first_sequence, app.request.initial_time_ms);
+            self.progress_bar.suspend(|| {
+                if first_sequence > 0 {
+                    tracing::info!(%app_id, first_sequence, "the export starts at first_sequence");
+                } else if self.arguments.from == Some(Start::Oldest) {
+                    tracing::info!(%app_id, time_ms, "the export starts at the oldest block that was retained at time_ms");
+                }
+            });
+        }
+        Ok(())
     }
 
     fn add_app(
