@@ -135,6 +135,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         epoch: certda_core::Epoch::FIRST,
         agreement: Default::default(),
         suspended_app_count: 0,
+        deletion_time: Timestamp(0),
     };
     let responses = [
         Response::Done,

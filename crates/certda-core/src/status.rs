@@ -71,6 +71,9 @@ pub struct ValidatorStatus {
     pub agreement: AgreementStatus,
     /// The apps for which it neither votes nor counts, since its recovery met an unconfirmed head.
     pub suspended_app_count: u64,
+    /// The time by which it deletes expired data, or 0 just after its start. Unlike `time`, it follows a
+    /// forward step of the clocks only gradually.
+    pub deletion_time: Timestamp,
 }
 
 impl ValidatorStatus {

@@ -25,14 +25,11 @@ impl Store {
         }
     }
 
-    /// The time up to which data has expired, or else that of the latest certificate, as after a
-    /// rebuild of the index. `None` without a certificate.
+    /// The time up to which data has expired. `None` without a certificate, and from a rebuild of the
+    /// index until the next maintenance.
     pub fn get_expiry_time(&self) -> Option<Timestamp> {
         let clock = self.peek_index(|index| index.progress.clock);
-        let proven_time = Some(clock.get_proven_time()).filter(|time| *time > Timestamp(0));
-        clock
-            .get_evidence()
-            .map(|evidence| proven_time.unwrap_or(evidence))
+        Some(clock.get_proven_time()).filter(|time| !clock.is_provisional() && *time > Timestamp(0))
     }
 
     /// What the scrub and the verification have found since the last call. Each pass finds them again.

@@ -25,8 +25,13 @@ const SPARE_ROUND_COUNT: u128 = 2;
 
 #[derive(Default)]
 pub(crate) struct ClockMonitor {
-    /// Each peer's time at a monotonic instant, so that a step of the own clock shows at once.
-    samples: Mutex<BTreeMap<ValidatorIndex, ClockSample>>,
+    samples: Mutex<BTreeMap<ValidatorIndex, PeerSample>>,
+}
+
+/// A peer's times at a monotonic instant, so that a step of the own clock shows at once.
+struct PeerSample {
+    clock: ClockSample,
+    deletion_time: ClockSample,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -115,7 +120,11 @@ impl Validator {
             // Of the times that the peer can have now, the nearest to the own.
             let latest_time = status.time + sent_at.elapsed();
             let time = self.environment.now().min(latest_time).max(status.time);
-            samples.insert(peer, ClockSample::new(time));
+            let sample = PeerSample {
+                clock: ClockSample::new(time),
+                deletion_time: ClockSample::new(status.deletion_time),
+            };
+            samples.insert(peer, sample);
         } else {
             samples.remove(&peer);
         }
@@ -129,7 +138,7 @@ impl Validator {
     fn list_times(&self, own_time: Timestamp) -> Vec<Timestamp> {
         let equal_times = own_time - MEASUREMENT_ERROR..=own_time + MEASUREMENT_ERROR;
         (self.health.clock.samples.lock().values())
-            .map(|sample| sample.extrapolate_time())
+            .map(|sample| sample.clock.extrapolate_time())
             .map(|time| {
                 if equal_times.contains(&time) {
                     own_time
@@ -141,13 +150,24 @@ impl Validator {
             .collect()
     }
 
+    /// The latest deletion time that `f + 1` reachable peers have reached, and so a correct one.
+    pub(crate) fn find_peer_deletion_time(&self) -> Option<Timestamp> {
+        let mut times: Vec<_> = (self.health.clock.samples.lock().values())
+            .map(|sample| sample.deletion_time.extrapolate_time())
+            .collect();
+        times.sort_unstable();
+        times
+            .into_iter()
+            .nth_back(self.network.thresholds().max_faulty())
+    }
+
     /// The difference between the own clock and that of each reachable peer.
     pub(crate) fn list_clock_differences(&self) -> Vec<(ValidatorIndex, Duration)> {
         let own_time = self.environment.now();
         let compute_difference =
             |time: Timestamp| Duration::from_millis(time.0.abs_diff(own_time.0));
         (self.health.clock.samples.lock().iter())
-            .map(|(peer, sample)| (*peer, compute_difference(sample.extrapolate_time())))
+            .map(|(peer, sample)| (*peer, compute_difference(sample.clock.extrapolate_time())))
             .collect()
     }
 

@@ -15,6 +15,7 @@ pub(crate) struct DeletionLimit {
     /// The store's time at the start, until the limit from there has reached the agreed time. No monotonic
     /// clock spans a restart, so a downtime looks like a step.
     stored_time: Option<ClockSample>,
+    follows_peers: bool,
     /// It starts at the own clock, and again at the first agreed time.
     limit: Option<ClockSample>,
     has_agreed_time: bool,
@@ -31,9 +32,17 @@ impl DeletionLimit {
         }
     }
 
-    /// Counts the whole downtime as elapsed, because the disk needs the space.
-    pub fn accept_downtime(&mut self) {
-        self.stored_time = None;
+    /// Makes [`Self::record_peer_time`] shorten the downtime. A validator that can wait does not depend
+    /// on its peers, since those with new disks have only the clocks for their time.
+    pub fn follow_peers(&mut self) {
+        self.follows_peers = true;
+    }
+
+    /// `peer_time` is one by which a correct peer deletes, so a downtime up to it is no step.
+    pub fn record_peer_time(&mut self, peer_time: Timestamp) {
+        if let Some(stored) = self.stored_time.as_mut().filter(|_| self.follows_peers) {
+            stored.add_offset(peer_time.duration_since(advance_at_max_rate(*stored)));
+        }
     }
 
     /// Returns the time for the store's maintenance, which is at most `now`.

@@ -5,8 +5,8 @@
 
 use crate::deletion_limit::DeletionLimit;
 use crate::validator::Validator;
-use certda_core::{Certificate, Parameters, Timestamp};
-use certda_store::StoreError;
+use certda_core::{Certificate, CertificateKey, Parameters, SubjectHash, Timestamp};
+use certda_store::{Store, StoreError};
 use parking_lot::Mutex;
 use std::ops::Range;
 use std::time::Duration;
@@ -31,6 +31,10 @@ impl ClockSample {
     pub fn extrapolate_time(self) -> Timestamp {
         self.time + self.sampled_at.elapsed()
     }
+
+    pub fn add_offset(&mut self, offset: Duration) {
+        self.time = self.time + offset;
+    }
 }
 
 pub(crate) struct Expiry {
@@ -38,15 +42,25 @@ pub(crate) struct Expiry {
 }
 
 impl Expiry {
-    /// `stored_time` is the time up to which the store expired its data before this start.
-    pub fn new(stored_time: Option<Timestamp>) -> Self {
+    pub fn new(store: &Store) -> Result<Self, StoreError> {
+        let mut deletion_limit = DeletionLimit::new(store.get_expiry_time());
+        if store.get_expiry_time().is_none() {
+            // A rebuilt index has lost its time, and its later certificates may be from wrong clocks.
+            let first_key = CertificateKey {
+                timestamp: Timestamp(0),
+                subject_hash: SubjectHash::ZERO,
+            };
+            let oldest_keys = store.list_certificate_keys(&first_key, Timestamp(u64::MAX), 1)?;
+            deletion_limit = DeletionLimit::new(oldest_keys.first().map(|key| key.timestamp));
+            deletion_limit.follow_peers();
+        }
         let state = State {
-            deletion_limit: DeletionLimit::new(stored_time),
+            deletion_limit,
             ..State::default()
         };
-        Self {
+        Ok(Self {
             state: Mutex::new(state),
-        }
+        })
     }
 }
 
@@ -193,7 +207,6 @@ impl Validator {
         }
     }
 
-    /// Only a refused append counts: under wrong clocks, the end of the pace deletes everything.
     fn is_short_of_space(&self) -> bool {
         self.store.get_statistics().write_error == Some(StoreError::DiskFull)
             || self.is_repair_paused()
@@ -202,19 +215,28 @@ impl Validator {
     /// Returns the time by which the store may delete.
     pub(crate) fn advance_deletion_time(&self) -> Timestamp {
         let (now, agreed_time) = (self.environment.now(), self.get_agreed_time());
-        let is_short_of_space = self.is_short_of_space();
+        let (is_short_of_space, peer_time) =
+            (self.is_short_of_space(), self.find_peer_deletion_time());
         let mut state = self.expiry.state.lock();
         if is_short_of_space {
-            state.deletion_limit.accept_downtime();
+            state.deletion_limit.follow_peers();
+        }
+        if let Some(peer_time) = peer_time {
+            state.deletion_limit.record_peer_time(peer_time);
         }
         let parameters = self.compute_storage_parameters(state.deletion_time);
         state.deletion_time = (state.deletion_limit).advance_time(&parameters, now, agreed_time);
         state.deletion_time
     }
 
+    /// The latest result of [`Self::advance_deletion_time`], or 0.
+    pub(crate) fn get_deletion_time(&self) -> Timestamp {
+        self.expiry.state.lock().deletion_time
+    }
+
     /// [`Self::is_expired`] for an action that a correction of the clocks could not undo.
     pub(crate) fn is_deletable(&self, timestamp: Timestamp) -> bool {
-        let deletion_time = self.expiry.state.lock().deletion_time;
+        let deletion_time = self.get_deletion_time();
         self.is_expired(timestamp)
             && (self.compute_storage_parameters(deletion_time)).is_expired(timestamp, deletion_time)
     }

@@ -92,6 +92,7 @@ impl Validator {
             epoch: self.network.epoch(),
             agreement: self.get_agreement_status(),
             suspended_app_count: self.count_suspended_apps() as u64,
+            deletion_time: self.get_deletion_time(),
         }
     }
 

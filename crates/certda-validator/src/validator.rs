@@ -195,7 +195,7 @@ impl Validator {
             ),
             completion: CompletionState::new(network.thresholds()),
             repair: Repair::new(network.thresholds(), &limits),
-            expiry: Expiry::new(store.get_expiry_time()),
+            expiry: Expiry::new(&store)?,
             governance: Governance::new(store.read_agreement()?),
             grant_digest: GrantDigestCache::default(),
             unsent_grants: UnsentGrants::default(),

@@ -220,6 +220,7 @@ pub fn create_status() -> ValidatorStatus {
         resident_bytes: 10,
         epoch: Epoch(0x0102),
         suspended_app_count: 3,
+        deletion_time: Timestamp(1_700_000_000_000),
         agreement: AgreementStatus {
             current_attempt: LATER_TIMESTAMP,
             approval: Some(create_prepared_amendment().draft_id()),

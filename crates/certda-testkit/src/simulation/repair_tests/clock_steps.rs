@@ -4,7 +4,7 @@ use super::*;
 use crate::simulation::faults::count_used_bytes;
 use certda_client::{Auditor, AvailabilityOptions};
 use certda_core::Record;
-use certda_store::Store;
+use certda_store::{Disk, Store};
 
 const HOUR: Duration = Duration::from_secs(3600);
 pub(super) const DAY: Duration = Duration::from_secs(86_400);
@@ -166,9 +166,58 @@ async fn nearly_full_disks_lose_nothing_in_restarts_while_the_clocks_are_ahead()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a full disk deletes its latest blob")]
-async fn known_issue_full_disks_keep_their_latest_blob_in_restarts_while_the_clocks_are_ahead() {
-    assert_kept_in_rolling_restart(100, "known issue: a full disk deletes its latest blob").await;
+async fn full_disks_keep_their_latest_blob_in_restarts_while_the_clocks_are_ahead() {
+    assert_kept_in_rolling_restart(100, "a full disk has deleted its latest blob").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuilt_index_keeps_its_blobs_while_the_clocks_are_ahead() {
+    let world = start_custom_network(4, &[], RETENTION).await;
+    let app = create_app(&world);
+    let blob_id = certify_blob(&app).await;
+    sleep(Duration::from_secs(60)).await;
+    step_all_clocks(&world, DAY).await;
+    certify_blob(&app).await;
+    sleep(SAMPLING_DURATION).await;
+    let disk = world.cluster.lock().get_node(TARGET).disk.clone();
+    restart_target(&world);
+    disk.remove_index().unwrap();
+    wait_until_validator_is_ready(&world, TARGET).await;
+    sleep(SAMPLING_DURATION).await;
+    assert_stored(&world, &[blob_id]).await;
+    step_all_clocks(&world, Duration::ZERO).await;
+    finish_test(&world);
+}
+
+/// No peer has kept running, so only the pace of deletion frees the space.
+#[tokio::test(start_paused = true)]
+async fn full_disks_expire_their_data_after_a_downtime_of_all_validators() {
+    let world = start_custom_network(4, &[], Some(SHORT_RETENTION)).await;
+    let app = create_app(&world);
+    let blob_id = certify_blob(&app).await;
+    post_sized_blobs(&world, 100, 100_000, None).await;
+    // The segment closes, and releases its preallocated bytes.
+    sleep(SHORT_RETENTION / 3).await;
+    for index in world.scenario.list_honest() {
+        let disk = world.cluster.lock().get_node(index).disk.clone();
+        disk.set_capacity(Some(count_used_bytes(&disk)));
+        (world.cluster.lock().get_node(index)).stop_for(10 * SHORT_RETENTION);
+    }
+    sleep(10 * SHORT_RETENTION + SAMPLING_DURATION).await;
+    assert!(
+        !get_status(&world).unwrap().accepts_writes,
+        "the disk is not full"
+    );
+    sleep(SHORT_RETENTION - SAMPLING_DURATION).await;
+    for index in world.scenario.list_honest() {
+        let status = world.cluster.lock().get_node(index).get_status().unwrap();
+        assert!(status.is_ready_and_healthy(), "{status:?}");
+    }
+    // A disk with room again needs a certificate as evidence of the time.
+    certify_blob(&app).await;
+    sleep(SAMPLING_DURATION).await;
+    assert_eq!(list_holders(&world, blob_id).await, []);
+    finish_test(&world);
 }
 
 /// The expired data fills the disk, so repair cannot wait for the pace of deletion.
@@ -211,14 +260,16 @@ async fn a_validator_that_expired_blobs_early_restores_them_after_the_correction
     let blob_id = certify_blob(&app).await;
     sleep(Duration::from_secs(60)).await;
     step_all_clocks(&world, DAY).await;
-    // After a restart, a day of downtime looks the same, and a full disk cannot wait.
+    // Earlier releases took the step for a downtime at their next start.
     let disk = world.cluster.lock().get_node(TARGET).disk.clone();
-    disk.set_capacity(Some(count_used_bytes(&disk)));
     restart_target(&world);
-    tokio::spawn(async move {
-        sleep(Duration::from_millis(1500)).await;
-        disk.set_capacity(None);
-    });
+    let opened = Store::open(Arc::new(disk), world.network.clone(), TARGET);
+    let store = opened.unwrap().store;
+    let time = world.read_clock(TARGET.to_usize());
+    store.record_quorum_time(time);
+    store.maintain_storage(time, Duration::ZERO).unwrap();
+    store.flush().unwrap();
+    drop(store);
     wait_until_ready(&world).await;
     certify_blob(&app).await;
     sleep(Duration::from_secs(20)).await;
