@@ -34,6 +34,7 @@ Each validator keeps two values for the next amendment: `current_attempt`, which
 | **A4** | Given a prepare certificate whose attempt is below `current_attempt`, a validator signs nothing. If the certificate is for another amendment than `lock`, and of a higher attempt, it clears `lock`. Otherwise it ignores it. |
 | **A5** | On its operator's command, a validator *withdraws*: it raises `current_attempt` to its clock plus twice `clock_allowance` and 1 ms, which is above every attempt approved so far. If a change is stuck, all operators withdraw, wait three times `clock_allowance`, and then approve a new draft of the highest lock's amendment, or of any amendment if there is no lock. No liar can make that attempt fail. |
 | **A6** | After a loss, a validator approves and commits nothing until its full pass (S10) ends. It then withdraws, and takes the highest lock in the answers as its own. |
+| **A7** | A validator signs its first commit of an epoch only once q seats have reported its lock, with `current_attempt` still at that attempt. It syncs that *decision*, and from then on ignores every prepare certificate for another amendment. [This needs no clock](bugs/future-approval-forks-an-epoch.md#the-decision). In the model, those reports are the commits, and a decision is their certificate. |
 
 `current_attempt` never falls within an epoch, so a validator approves and withdraws (A6 too) only while its clock is within `clock_allowance` of those of q - 1 peers.
 A later epoch [discards a value that only wrong clocks can have produced](bugs/clock-error-blocks-later-amendments.md).
@@ -311,7 +312,7 @@ Paths are in `crates/certda-*/src`.
 |---|---|---|
 | `Network`, `Committee` | core: `network`, `committee`, `network_file` | An immutable chain of committees, whose getters describe the latest. `VoteMessage`, `VoteAggregator` and `AttestedHeader::sign` use that epoch, and `Certificate::verify` and the batches each certificate's own. `UnknownEpoch` is no proof of a lie |
 | `Amendment` and its validity | core: `amendment`, `amendment_chain` | Edit the result of `create_amendment`, with `SeatChange::sign` and `AdminChange::sign`. `check_amendment` checks a draft's. `apply_amendments` verifies certified ones and returns the next `Network`, and `to_toml` stores it |
-| `Draft`, `Approval`, `PreparedAmendment`, `AgreementState` | core: `draft`, `agreement` | A1 to A6, the clock check and H7. Each rule returns the next state, and only a state yields a signature |
+| `Draft`, `Approval`, `PreparedAmendment`, `AgreementState` | core: `draft`, `agreement` | A1 to A7, the clock check and H7. Each rule returns the next state, and only a state yields a signature |
 | `SharedNetwork`, `EpochAnswers` | core: `shared_network` | One handle for each node. `epoch()` is one atomic load. Create `EpochAnswers` **before** sending: `insert_answer` fails once the epoch has ended |
 | `AcceptedCertificate`, `OldCertificate` | core: `acceptance` | H5, H6 and H8. For `last_expired`, use `EpochAnswers::is_confirmed`: that confirms no header |
 | `create_following_pool`, `Server::with_network` | net: `pool`, `link`, `server`, `epoch_check` | Both follow the handle. Calls to a changed seat fail as `Unreachable` until its connection has closed. The server closes a peer's connection at its first request in a later epoch |

@@ -1,4 +1,4 @@
-//! How one validator takes part in choosing the next amendment (A2 to A6 and H7 of journal/epochs.md).
+//! How one validator takes part in choosing the next amendment (A2 to A7 and H7 of journal/epochs.md).
 //!
 //! Each rule returns the next state, and only a state yields a signature. The caller applies one rule
 //! at a time, and syncs the result before it uses that state for anything.
@@ -44,6 +44,8 @@ pub enum AgreementError {
     Locked { lock: Box<PreparedAmendment> },
     #[error("the validator has not locked this prepare certificate")]
     NotLocked,
+    #[error("fewer than a quorum of seats have reported this validator's lock")]
+    UnconfirmedLock,
     #[error("timestamp is outside the vote window; the validator's time is {validator_time}")]
     OutsideVoteWindow { validator_time: Timestamp },
     #[error(
@@ -75,6 +77,7 @@ impl From<AgreementError> for Refusal {
                 Recovering
                     | WrongEpoch { .. }
                     | FutureAttempt { .. }
+                    | UnconfirmedLock
                     | UnconfirmedClock { .. }
                     | TooManyUnavailableSeats { .. }
             ),
@@ -83,7 +86,18 @@ impl From<AgreementError> for Refusal {
     }
 }
 
-/// Its loss is a loss of locks. A rule of a later epoch clears `lock` and `approval`.
+/// `Open` and `Recovering` have the encodings of `false` and `true`, which release 0.3.0 stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum AgreementPhase {
+    #[default]
+    Open,
+    /// From a loss until [`AgreementState::finish_recovery`].
+    Recovering,
+    /// A quorum has had the lock, so its amendment is the only one that the validator commits in this epoch.
+    Decided,
+}
+
+/// Its loss is a loss of locks. A rule of a later epoch clears `lock`, `approval` and the decision.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AgreementState {
     /// The epoch of `lock` and `approval`.
@@ -94,8 +108,7 @@ pub struct AgreementState {
     pub lock: Option<PreparedAmendment>,
     /// The latest one.
     pub approval: Option<Approval>,
-    /// Set at a loss, and cleared by [`Self::finish_recovery`].
-    pub is_recovering: bool,
+    pub phase: AgreementPhase,
 }
 
 impl AgreementState {
@@ -154,6 +167,9 @@ impl AgreementState {
         let mut next = self.enter_epoch(network)?;
         next.check_recovered()?;
         next.check_epoch(prepared)?;
+        if next.has_decided_against(prepared) {
+            return Ok(next);
+        }
         if prepared.attempt() >= next.current_attempt {
             next.current_attempt = prepared.attempt();
             // Another set of signers is no reason for another sync.
@@ -169,7 +185,28 @@ impl AgreementState {
         Ok(next)
     }
 
-    /// A3, on the result of [`Self::handle_prepare_certificate`] for `prepared`.
+    /// A7. `reports` are what the seats have just answered, this one included.
+    pub fn decide_amendment(
+        &self,
+        id: DraftId,
+        reports: &EpochAnswers<AgreementStatus>,
+    ) -> Result<Self, AgreementError> {
+        let network = reports.network();
+        let mut next = self.enter_epoch(network)?;
+        next.check_recovered()?;
+        if next.lock.as_ref().map(PreparedAmendment::draft_id) != Some(id) {
+            return Err(AgreementError::NotLocked);
+        }
+        if reports.count_answers(|status| status.has_open_lock(id)) < network.thresholds().quorum()
+        {
+            return Err(AgreementError::UnconfirmedLock);
+        }
+        next.phase = AgreementPhase::Decided;
+        Ok(next)
+    }
+
+    /// A3, on the result of [`Self::handle_prepare_certificate`] for `prepared`. The error is
+    /// `UnconfirmedLock` if only [`Self::decide_amendment`] is missing.
     pub fn sign_commit(
         &self,
         vote_key: &BlsSecretKey,
@@ -195,6 +232,9 @@ impl AgreementState {
                 validator_time: now,
             }
         })?;
+        if state.phase != AgreementPhase::Decided {
+            return Err(AgreementError::UnconfirmedLock);
+        }
         Ok(
             VoteMessage::new(network, &prepared.create_commit_statement(), timestamp)
                 .sign(vote_key),
@@ -243,7 +283,7 @@ impl AgreementState {
         for lock in locks {
             next = next.restore_lock(reports.network(), lock)?;
         }
-        next.is_recovering = false;
+        next.phase = AgreementPhase::Open;
         Ok(next)
     }
 
@@ -255,7 +295,9 @@ impl AgreementState {
     ) -> Result<Self, AgreementError> {
         let mut next = self.enter_epoch(network)?;
         next.check_epoch(lock)?;
-        if (next.lock.as_ref()).is_none_or(|own| own.attempt() < lock.attempt()) {
+        if (next.lock.as_ref()).is_none_or(|own| own.attempt() < lock.attempt())
+            && !next.has_decided_against(lock)
+        {
             next.current_attempt = next.current_attempt.max(lock.attempt());
             next.lock = Some(PreparedAmendment::clone(lock));
         }
@@ -269,7 +311,7 @@ impl AgreementState {
             current_attempt: self.current_attempt,
             approval: current.and_then(|state| Some(state.approval.as_ref()?.draft.compute_id())),
             lock: current.and_then(|state| Some(state.lock.as_ref()?.draft_id())),
-            is_recovering: self.is_recovering,
+            is_recovering: self.phase == AgreementPhase::Recovering,
         }
     }
 
@@ -282,6 +324,9 @@ impl AgreementState {
         let mut next = self.clone();
         if actual > expected {
             (next.epoch, next.lock, next.approval) = (actual, None, None);
+            if next.phase == AgreementPhase::Decided {
+                next.phase = AgreementPhase::Open;
+            }
         }
         Ok(next)
     }
@@ -291,8 +336,14 @@ impl AgreementState {
         (self.lock.as_ref()).is_some_and(|lock| lock.create_commit_statement() == statement)
     }
 
+    fn has_decided_against(&self, prepared: &PreparedAmendment) -> bool {
+        self.phase == AgreementPhase::Decided
+            && self.lock.as_ref().map(PreparedAmendment::amendment_hash)
+                != Some(prepared.amendment_hash())
+    }
+
     fn check_recovered(&self) -> Result<(), AgreementError> {
-        match self.is_recovering {
+        match self.phase == AgreementPhase::Recovering {
             true => Err(AgreementError::Recovering),
             false => Ok(()),
         }
@@ -308,6 +359,11 @@ impl AgreementState {
 }
 
 impl AgreementStatus {
+    /// Whether the validator is locked on `id`, and has not closed its attempt.
+    pub fn has_open_lock(&self, id: DraftId) -> bool {
+        self.lock == Some(id) && self.current_attempt == id.attempt && !self.is_recovering
+    }
+
     /// Whether [`AgreementState::handle_prepare_certificate`] has an effect for a certificate of `id`.
     pub fn is_changed_by(&self, id: DraftId) -> bool {
         match id.attempt >= self.current_attempt {

@@ -192,8 +192,8 @@ pub enum Request {
     GetApproval(DraftId),
     /// `AmendmentLock`. Needs no authentication, and is refused like `CatchUp`.
     GetAmendmentLock,
-    /// `Vote`, at `timestamp`, once `prepared` is the validator's synced lock. Needs a validator's
-    /// authentication.
+    /// `Vote`, at `timestamp`, once `prepared` is the validator's synced lock and a quorum has reported a
+    /// lock on its amendment. `Done` if only those reports are missing. Needs a validator's authentication.
     Commit {
         prepared: Box<PreparedAmendment>,
         timestamp: Timestamp,

@@ -55,6 +55,15 @@ fn approve_draft(
     approve_with_reports(state, network, draft, &[READY; 7])
 }
 
+/// A quorum reports the lock of `state`.
+fn decide_amendment(state: &AgreementState, network: &Arc<Network>) -> AgreementState {
+    let status = state.create_status(network.epoch());
+    let reports = collect_answers(network, [status; 5]);
+    state
+        .decide_amendment(status.lock.unwrap(), &reports)
+        .unwrap()
+}
+
 fn sign_commit(
     state: &AgreementState,
     network: &Network,
@@ -98,7 +107,7 @@ fn the_signatures_of_a_quorum_certify_two_amendments_in_turn() {
             let locked = state
                 .handle_prepare_certificate(&network, &prepared)
                 .unwrap();
-            *state = decode(&encode(&locked)).unwrap();
+            *state = decode(&encode(&decide_amendment(&locked, &network))).unwrap();
             let vote = state.sign_commit(&keys.vote_key, &network, &prepared, now, now);
             commits.add_vote(ValidatorIndex(seat), &vote.unwrap());
         }
@@ -240,21 +249,6 @@ fn a_seat_that_holds_its_new_keys_counts_only_if_it_moves() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the forgotten attempt is open")]
-fn known_issue_a_recovery_closes_an_attempt_that_was_approved_during_a_clock_error() {
-    let network = create_first_network();
-    let reports = collect_answers(&network, [READY; 7]);
-    let (vote_key, empty) = (create_validator_keys(6).vote_key, AgreementState::default());
-    let draft = create_draft(&network, &[], NOW + DAY);
-    let forgotten = (empty.approve_draft(&vote_key, draft, &reports, NOW + DAY)).unwrap();
-    let recovered = empty.finish_recovery([], &reports, NOW).unwrap();
-    assert!(
-        recovered.current_attempt > forgotten.current_attempt,
-        "known issue: the forgotten attempt is open"
-    );
-}
-
-#[test]
 fn a_repeated_approval_is_refused_once_its_attempt_is_closed() {
     let network = create_first_network();
     let draft = create_draft(&network, &[], NOW);
@@ -355,6 +349,11 @@ fn a_commit_needs_the_lock_and_a_timestamp_in_the_vote_window() {
     let state = initial
         .handle_prepare_certificate(&network, &prepared)
         .unwrap();
+    assert_refused!(
+        sign_commit(&state, &network, &prepared, NOW),
+        AgreementError::UnconfirmedLock
+    );
+    let state = decide_amendment(&state, &network);
     sign_commit(&state, &network, &prepared, NOW).unwrap();
     for timestamp in [
         NOW - network.parameters().vote_window - MILLISECOND,
@@ -368,6 +367,64 @@ fn a_commit_needs_the_lock_and_a_timestamp_in_the_vote_window() {
 }
 
 #[test]
+fn a_decision_needs_a_quorum_of_open_locks_and_lasts_for_its_epoch() {
+    let [first, second, ..] = create_networks();
+    let prepare = |changes, attempt| prepare_draft(&first, &create_draft(&first, changes, attempt));
+    let (prepared, retry) = (prepare(&[], NOW), prepare(&[], NOW + DAY));
+    let rival = prepare(&[(0, 10)], NOW + 2 * DAY);
+    let locked = (AgreementState::default().handle_prepare_certificate(&first, &prepared)).unwrap();
+    let open = locked.create_status(first.epoch());
+    let closed = AgreementStatus {
+        current_attempt: NOW + MILLISECOND,
+        ..open
+    };
+    let recovering = AgreementStatus {
+        is_recovering: true,
+        ..open
+    };
+    let unlocked = AgreementStatus { lock: None, ..open };
+    let reports = collect_answers(
+        &first,
+        [open, open, open, open, closed, recovering, unlocked],
+    );
+    assert_refused!(
+        locked.decide_amendment(prepared.draft_id(), &reports),
+        AgreementError::UnconfirmedLock
+    );
+
+    let decided = decide_amendment(&locked, &first);
+    assert_eq!(
+        decided.handle_prepare_certificate(&first, &rival).unwrap(),
+        decided
+    );
+    assert_eq!(decided.restore_lock(&first, &rival).unwrap(), decided);
+    let retried = decided.handle_prepare_certificate(&first, &retry).unwrap();
+    sign_commit(&retried, &first, &retry, NOW).unwrap();
+    assert_eq!(
+        decided.enter_epoch(&second).unwrap().phase,
+        AgreementPhase::Open
+    );
+}
+
+#[test]
+fn a_phase_decodes_from_the_flag_that_release_0_3_0_stored() {
+    for (is_recovering, expected) in [
+        (false, AgreementPhase::Open),
+        (true, AgreementPhase::Recovering),
+    ] {
+        let fields = (
+            Epoch(1),
+            NOW,
+            None::<PreparedAmendment>,
+            None::<Approval>,
+            is_recovering,
+        );
+        let state: AgreementState = decode(&encode(&fields)).unwrap();
+        assert_eq!((state.current_attempt, state.phase), (NOW, expected));
+    }
+}
+
+#[test]
 fn a_recovering_validator_signs_nothing_in_any_epoch() {
     let [first, second, ..] = create_networks();
     let draft = create_draft(&first, &[], NOW);
@@ -377,7 +434,7 @@ fn a_recovering_validator_signs_nothing_in_any_epoch() {
         .handle_prepare_certificate(&first, &prepared)
         .unwrap();
     let state = AgreementState {
-        is_recovering: true,
+        phase: AgreementPhase::Recovering,
         ..locked
     };
     assert_refused!(
@@ -399,7 +456,7 @@ fn a_recovering_validator_signs_nothing_in_any_epoch() {
 fn a_recovery_closes_the_attempts_of_a_forgotten_epoch() {
     let [first, second, ..] = create_networks();
     let wiped = AgreementState {
-        is_recovering: true,
+        phase: AgreementPhase::Recovering,
         ..AgreementState::default()
     };
     let state = wiped

@@ -5,8 +5,8 @@
 
 use crate::validator::Validator;
 use certda_core::{
-    AgreementState, Certificate, CertifiedAmendment, Draft, DraftId, PreparedAmendment, Refusal,
-    Request, Response, Statement, VoteAggregator,
+    AgreementPhase, AgreementState, Certificate, CertifiedAmendment, Draft, DraftId,
+    PreparedAmendment, Refusal, Request, Response, Statement, VoteAggregator,
 };
 use certda_net::JobClass;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -47,7 +47,7 @@ impl Validator {
         state: &AgreementState,
         previous_lock: &mut Option<DraftId>,
     ) -> Result<bool, Refusal> {
-        if state.is_recovering {
+        if state.phase == AgreementPhase::Recovering {
             return self.finish_agreement_recovery().await.map(|()| true);
         }
         let status = state.create_status(self.network.epoch());

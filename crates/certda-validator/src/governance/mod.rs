@@ -1,9 +1,11 @@
-//! This validator's part in choosing the next amendment (A1 to A6 and H7 of journal/epochs.md).
+//! This validator's part in choosing the next amendment (A1 to A7 and H7 of journal/epochs.md).
 //!
 //! The rules are those of [`AgreementState`]. `requests` applies them for the operator and the peers,
-//! `certification` collects the two rounds of signatures, and `recovery` follows a loss of locks.
+//! `certification` collects the two rounds of signatures, `decision` precedes each commit, and `recovery`
+//! follows a loss of locks.
 
 mod certification;
+mod decision;
 mod metrics;
 mod recovery;
 mod requests;
@@ -29,6 +31,8 @@ pub(crate) struct Governance {
     state: watch::Sender<Arc<AgreementState>>,
     /// That of the last record appended. It is locked while a rule is applied and synced.
     revision: Mutex<u64>,
+    /// Held while the seats are polled for their locks, so that requests cannot multiply those polls.
+    lock_poll: Mutex<()>,
     started_at: Instant,
 }
 
@@ -37,6 +41,7 @@ impl Governance {
         Self {
             state: watch::Sender::new(Arc::new(state)),
             revision: Mutex::new(revision),
+            lock_poll: Mutex::new(()),
             started_at: Instant::now(),
         }
     }
@@ -46,10 +51,10 @@ impl Governance {
     }
 }
 
-fn insert_reports(
-    mut reports: EpochAnswers<SeatReport>,
-    answers: impl Iterator<Item = (ValidatorIndex, SeatReport)>,
-) -> Result<EpochAnswers<SeatReport>, Refusal> {
+fn insert_reports<T>(
+    mut reports: EpochAnswers<T>,
+    answers: impl Iterator<Item = (ValidatorIndex, T)>,
+) -> Result<EpochAnswers<T>, Refusal> {
     for (seat, report) in answers {
         (reports.insert_answer(seat, report)).map_err(|error| Refusal::Agreement {
             cause: error.to_string(),

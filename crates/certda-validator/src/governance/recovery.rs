@@ -4,8 +4,8 @@ use super::insert_reports;
 use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{
-    AgreementState, BootId, EpochAnswers, Refusal, Request, Response, SeatReport, Timestamp,
-    ValidatorIndex,
+    AgreementPhase, AgreementState, BootId, EpochAnswers, Refusal, Request, Response, SeatReport,
+    Timestamp, ValidatorIndex,
 };
 use std::time::Duration;
 
@@ -44,7 +44,7 @@ impl Validator {
     pub(crate) async fn require_withdrawal(&self) -> Result<(), Refusal> {
         let set_flag = |state: &AgreementState| {
             Ok(AgreementState {
-                is_recovering: true,
+                phase: AgreementPhase::Recovering,
                 ..state.clone()
             })
         };

@@ -1,11 +1,10 @@
-//! The requests of the operator (A2, A5) and of the peers (A3, A4).
+//! The requests of the operator (A2, A5) and of the peers (A3, A4, A7).
 
 use crate::validator::Validator;
 use certda_core::{
     AgreementError, AgreementState, Draft, DraftId, Ed25519PublicKey, PreparedAmendment, Refusal,
     Response, Timestamp, ValidatorIndex,
 };
-use std::sync::Arc;
 
 impl Validator {
     /// Only the operator has the key with which a connection proves this validator's own index.
@@ -19,7 +18,7 @@ impl Validator {
         }
     }
 
-    /// `AgreementState::is_recovering` is set only when the full pass ends.
+    /// `AgreementPhase::Recovering` is set only when the full pass ends.
     fn check_agreement_intact(&self) -> Result<(), Refusal> {
         Ok((self.check_has_locks()).map_err(|_| AgreementError::Recovering)?)
     }
@@ -65,7 +64,7 @@ impl Validator {
         let keys = self.get_keys();
         self.update_agreement_with_clock(reports, move |state, reports, now| {
             let status = state.create_status(reports.network().epoch());
-            if status.lock == Some(id) && status.current_attempt == id.attempt {
+            if status.has_open_lock(id) {
                 // The others' approvals were a quorum, and this validator is already committing.
                 return Ok(state.clone());
             }
@@ -114,25 +113,32 @@ impl Validator {
         self.admission.charge_peer_penalty(sender);
         self.check_agreement_intact()?;
         // Every holder of a lock repeats this request, and each new key in it takes a pairing.
-        let mut state = self.governance.get_state();
-        if (state.create_status(self.network.epoch())).is_changed_by(prepared.draft_id()) {
-            state = self.lock_amendment(prepared.clone()).await?;
+        if (self.get_agreement_status()).is_changed_by(prepared.draft_id()) {
+            self.lock_amendment(prepared.clone()).await?;
         }
-        let (network, now) = (self.network.get_latest(), self.environment.now());
-        let vote_key = &self.get_keys().vote_key;
-        Ok(Response::Vote(state.sign_commit(
-            vote_key, &network, &prepared, timestamp, now,
-        )?))
+        let sign_commit = || {
+            let (network, now) = (self.network.get_latest(), self.environment.now());
+            let (state, vote_key) = (self.governance.get_state(), &self.get_keys().vote_key);
+            state.sign_commit(vote_key, &network, &prepared, timestamp, now)
+        };
+        let mut result = sign_commit();
+        if let Err(AgreementError::UnconfirmedLock) = result {
+            self.confirm_lock().await?;
+            self.check_agreement_intact()?;
+            result = sign_commit();
+        }
+        match result {
+            Err(AgreementError::UnconfirmedLock) => Ok(Response::Done),
+            result => Ok(Response::Vote(result?)),
+        }
     }
 
-    /// Applies A3 and A4, so the result may have another lock than `prepared`, or none.
-    async fn lock_amendment(
-        &self,
-        prepared: PreparedAmendment,
-    ) -> Result<Arc<AgreementState>, Refusal> {
+    /// Applies A3 and A4, so the validator may then have another lock than `prepared`, or none.
+    async fn lock_amendment(&self, prepared: PreparedAmendment) -> Result<(), Refusal> {
         let prepared = self.verify_prepared_amendment(prepared).await?;
         let network = self.network.get_latest();
         self.update_agreement(move |state| state.handle_prepare_certificate(&network, &prepared))
             .await
+            .map(drop)
     }
 }

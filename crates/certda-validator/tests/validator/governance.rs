@@ -72,6 +72,14 @@ fn create_commit(cluster: &Cluster, draft: &Draft) -> Request {
     }
 }
 
+/// Two locks are no quorum, so neither validator commits.
+async fn lock_validators(cluster: &Cluster, draft: &Draft, indexes: [u8; 2]) {
+    for index in indexes {
+        let response = send_as(cluster, LIAR, index, create_commit(cluster, draft)).await;
+        assert_eq!(response, Response::Done, "validator {index}");
+    }
+}
+
 pub fn get_agreement(cluster: &Cluster, index: u8) -> AgreementStatus {
     cluster.nodes[&index].validator.get_status().agreement
 }
@@ -182,7 +190,7 @@ async fn a_seat_is_not_changed_beside_a_failed_disk_but_beside_a_suspension() {
 }
 
 /// Runs `operate` while all clocks are 5 minutes ahead, and then corrects them.
-async fn run_with_clock_error(operate: impl AsyncFnOnce(&Cluster, &Draft)) -> (Cluster, Draft) {
+pub async fn run_with_clock_error(operate: impl AsyncFnOnce(&Cluster, &Draft)) -> (Cluster, Draft) {
     const CLOCK_ERROR: Duration = Duration::from_secs(300);
     let mut cluster = Cluster::start().await;
     sleep(CLOCK_ERROR).await;
@@ -293,6 +301,7 @@ async fn a_wiped_validator_approves_no_rival_of_an_amendment_whose_certificate_i
     });
     let hidden = create_draft(&cluster, 1).await;
     approve_draft(&cluster, &hidden, &[0, 1]).await;
+    lock_validators(&cluster, &hidden, [LIAR, 1]).await;
     for index in [0, 1] {
         let commit = send_as(&cluster, LIAR, index, create_commit(&cluster, &hidden)).await;
         assert!(matches!(commit, Response::Vote(_)), "{commit:?}");
@@ -373,6 +382,7 @@ async fn a_locked_validator_accepts_its_operators_approval_and_verifies_the_lock
         matches!(request, Request::Commit { .. })
     });
     let draft = create_draft(&cluster, 1).await;
+    lock_validators(&cluster, &draft, [1, 2]).await;
     let mut job_counts = Vec::new();
     for sender in [1, 2] {
         cluster.nodes[&0].host.take_job_starts(JobClass::Compute);
@@ -396,6 +406,7 @@ async fn an_approval_succeeds_if_the_lock_on_its_draft_arrives_during_the_reques
         matches!(request, Request::Commit { .. })
     });
     let draft = create_draft(&cluster, 1).await;
+    lock_validators(&cluster, &draft, [1, 2]).await;
     let peer = cluster.nodes[&0].connect_peer(1).await;
     let operator = cluster.nodes[&0].connect_peer(0).await;
     let (commit, approval) = tokio::join!(

@@ -10,6 +10,7 @@ use certda_core::testing::create_validator_keys;
 use certda_core::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 const CORRECT_INDEXES: [u8; 3] = [0, 1, 2];
@@ -62,6 +63,8 @@ async fn collect_certificate<S: Statement>(
 struct Liar {
     prepared: Vec<PreparedAmendment>,
     certified: Vec<CertifiedAmendment>,
+    /// The lock that its status claims while it collects commits.
+    reported_lock: watch::Sender<Option<DraftId>>,
 }
 
 impl Liar {
@@ -85,7 +88,14 @@ impl Liar {
             prepared,
             timestamp,
         };
+        // The first request locks a validator, which commits once a quorum reports that lock.
+        self.reported_lock
+            .send_replace(Some(self.prepared[prepared_index].draft_id()));
+        for &index in indexes {
+            send_as(cluster, LIAR, index, request.clone()).await;
+        }
         let certificate = collect_certificate(cluster, subject, &request, indexes).await;
+        self.reported_lock.send_replace(None);
         self.certified
             .extend(certificate.map(|certificate| CertifiedAmendment {
                 amendment,
@@ -105,7 +115,8 @@ impl Liar {
 
 /// The liar gives each validator another answer. Unless `is_connected`, the correct validators'
 /// requests of both rounds reach nobody else, so that the liar alone has their votes.
-fn set_responses(cluster: &Cluster, is_connected: bool) {
+fn set_responses(cluster: &Cluster, liar: &Liar, is_connected: bool) {
+    let reported_lock = liar.reported_lock.subscribe();
     let network = cluster.network.clone();
     let status = cluster.nodes[&LIAR].validator.get_status();
     cluster.set_script(move |sender, receiver, request| {
@@ -130,7 +141,10 @@ fn set_responses(cluster: &Cluster, is_connected: bool) {
             (Request::GetStatus, LIAR) => {
                 let mut status = status.clone();
                 status.time = Timestamp([0, u64::MAX, u64::MAX / 2][usize::from(sender)]);
-                status.agreement.current_attempt = Timestamp(u64::MAX);
+                let lock = *reported_lock.borrow();
+                status.agreement.lock = lock;
+                status.agreement.current_attempt =
+                    lock.map_or(Timestamp(u64::MAX), |id| id.attempt);
                 Some(Response::Status(status.into()))
             }
             _ => None,
@@ -190,7 +204,7 @@ async fn finish_change(
         assert_eq!(response, Response::Done, "validator {index}");
         liar.reveal_prepare(cluster, random, usize::MAX).await;
     }
-    set_responses(cluster, true);
+    set_responses(cluster, liar, true);
     sleep(RETRY_PERIOD).await;
     let locks = CORRECT_INDEXES.map(|index| get_agreement(cluster, index).lock);
     let mut draft = create_draft(cluster, 9).await;
@@ -214,7 +228,7 @@ async fn a_liar_neither_certifies_two_amendments_nor_stops_the_retry_after_a_wit
         println!("seed {seed}");
         let (mut cluster, mut liar) = (Cluster::start().await, Liar::default());
         let random = &mut Random(seed);
-        set_responses(&cluster, false);
+        set_responses(&cluster, &liar, false);
         let drafts = run_faults(&mut cluster, &mut liar, random).await;
         if seed % 2 == 1 {
             for prepared_index in (0..liar.prepared.len()).rev() {
@@ -252,7 +266,7 @@ async fn a_liar_neither_certifies_two_amendments_nor_stops_the_retry_after_a_wit
 #[tokio::test(start_paused = true)]
 async fn a_retry_of_a_withheld_lock_is_refused_and_one_of_the_refusers_lock_succeeds() {
     let (cluster, mut liar) = (Cluster::start().await, Liar::default());
-    set_responses(&cluster, false);
+    set_responses(&cluster, &liar, false);
     let locked = create_draft(&cluster, 1).await;
     approve_draft(&cluster, &locked, &[0, 1]).await;
     liar.collect_approvals(&cluster, &locked).await;
@@ -264,7 +278,7 @@ async fn a_retry_of_a_withheld_lock_is_refused_and_one_of_the_refusers_lock_succ
     for index in CORRECT_INDEXES {
         send_as(&cluster, index, index, Request::Withdraw).await;
     }
-    set_responses(&cluster, true);
+    set_responses(&cluster, &liar, true);
     sleep(RETRY_PERIOD).await;
 
     let retry = create_draft(&cluster, 2).await;
@@ -278,4 +292,46 @@ async fn a_retry_of_a_withheld_lock_is_refused_and_one_of_the_refusers_lock_succ
     approve_draft(&cluster, &retry, &[0]).await;
     sleep(RETRY_PERIOD).await;
     assert_amendment(&cluster, Some(&locked)).await;
+}
+
+/// Validator 1 approves a draft while all clocks are ahead, loses its disk, and commits a rival with
+/// validator 2. The liar then reveals the first draft's prepare certificate, whose attempt is higher.
+/// Returns the number of amendments that it has certified.
+async fn count_amendments_after_clock_error(has_second_loss: bool) -> usize {
+    let mut liar = Liar::default();
+    let approve = async |cluster: &Cluster, draft: &Draft| {
+        approve_draft(cluster, draft, &[0, 1]).await;
+        liar.collect_approvals(cluster, draft).await;
+    };
+    let (mut cluster, _) = run_with_clock_error(approve).await;
+    let replace_disk = async |cluster: &mut Cluster| {
+        cluster.start_node(1, Default::default()).await;
+        sleep(RECOVERY_PERIOD + WITHDRAWAL_PERIOD).await;
+    };
+    set_responses(&cluster, &liar, false);
+    replace_disk(&mut cluster).await;
+    let rival = create_draft(&cluster, 2).await;
+    approve_draft(&cluster, &rival, &[1, 2]).await;
+    liar.collect_approvals(&cluster, &rival).await;
+    liar.collect_commits(&cluster, 1, &[1, 2]).await;
+    assert!(liar.prepared[0].attempt() > rival.attempt);
+    assert_eq!(liar.certified.len(), 1);
+    match has_second_loss {
+        true => replace_disk(&mut cluster).await,
+        false => crash_all(&mut cluster).await,
+    }
+    liar.collect_commits(&cluster, 0, &CORRECT_INDEXES).await;
+    liar.certified.len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forgotten_approval_from_a_clock_error_certifies_no_second_amendment() {
+    assert_eq!(count_amendments_after_clock_error(false).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: two amendments are certified")]
+async fn known_issue_two_lost_disks_after_a_clock_error_certify_no_second_amendment() {
+    let count = count_amendments_after_clock_error(true).await;
+    assert_eq!(count, 1, "known issue: two amendments are certified");
 }

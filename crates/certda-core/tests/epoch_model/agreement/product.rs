@@ -5,8 +5,8 @@ use certda_core::testing::{
     certify_statement, create_network, create_replacement, create_validator_keys,
 };
 use certda_core::{
-    AgreementState, Draft, EpochAnswers, Network, Parameters, PreparedAmendment, SeatReport,
-    SharedNetwork, Timestamp, Verified,
+    AgreementError, AgreementPhase, AgreementState, Draft, EpochAnswers, Network, Parameters,
+    PreparedAmendment, SeatReport, SharedNetwork, Timestamp, Verified,
 };
 use rustc_hash::FxHashMap;
 use std::cell::RefCell;
@@ -103,7 +103,10 @@ impl Product {
         let state = AgreementState {
             current_attempt: to_timestamp(stored.current_attempt),
             lock: (stored.lock).map(|lock| self.prepare_ballot(lock).1.into_inner()),
-            is_recovering: matches!(event, Event::Recover(..)),
+            phase: match event {
+                Event::Recover(..) => AgreementPhase::Recovering,
+                _ => AgreementPhase::Open,
+            },
             ..AgreementState::default()
         };
         let (key, now) = (create_validator_keys(1).vote_key, FIRST_ATTEMPT);
@@ -119,7 +122,15 @@ impl Product {
                 let (_, prepared) = self.prepare_ballot(ballot);
                 let next = state.handle_prepare_certificate(&self.network, &prepared);
                 let has_commit = next.as_ref().is_ok_and(|next| {
-                    (next.sign_commit(&key, &self.network, &prepared, now, now)).is_ok()
+                    // A commit of the model is the report of an open lock, and its certificate is a decision (A7).
+                    let result = next.sign_commit(&key, &self.network, &prepared, now, now);
+                    let is_open =
+                        (next.create_status(next.epoch)).has_open_lock(prepared.draft_id());
+                    assert_eq!(
+                        matches!(result, Err(AgreementError::UnconfirmedLock)),
+                        is_open
+                    );
+                    is_open
                 });
                 (next, has_commit)
             }
@@ -138,7 +149,7 @@ impl Product {
             }
         };
         let next = next.expect("only an approval or a commit is refused");
-        assert!(!next.is_recovering);
+        assert_eq!(next.phase, AgreementPhase::Open);
         let current_attempt = u8::try_from(next.current_attempt.0 - FIRST_ATTEMPT.0);
         let find_ballot = |lock: PreparedAmendment| {
             let mut entries = self.prepared.iter();
