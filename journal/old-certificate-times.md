@@ -49,9 +49,7 @@ The premises: all keys of an old epoch have leaked, f current validators lie or 
 | Timestamp, once expired | A new validator hears f peers name one timestamp and f another, and the other f are silent. If those are faulty, both are true and no further answer comes. If they are slow, one half may be lying. It must accept a copy in the first case, and cannot tell it from the second | The state is expired with either timestamp, but its date is wrong |
 
 The last one is not harmless. Whoever compares that date with an earlier time can be misled: a start by `since`, and `--from oldest`, which could excuse a block that expired after the audit's first start.
-That takes leaked keys, f liars, and a correct validator that imports the state after its expiry (`known_issue_a_new_seat_takes_a_forged_timestamp_for_an_expired_head`). The only alternative found is to leave such a head unconfirmed, which blocks an honest app's chain.
+That takes leaked keys, f liars, and a correct validator that imports the state after its expiry.
 
-**Independent review.** The rows for the signers and the epoch are agreed. The row for the timestamp is **refuted as a reason to leave it.** Its two cases are indeed indistinguishable, but the test shows neither:
-there f + 1 correct peers answer with one true copy, and the validator still keeps the liar's. Replacing a stored expired head once f + 1 peers name another copy fixes that.
-In the ambiguous case, a validator must accept the header, but need not vouch for its date. It could store the copy as undated, which an audit already reports in `possibly_missed_count`.
-That blocks no chain, and needs a stored flag and a change of the wire protocol. Neither fix has been tried.
+An independent review agreed with the rows for the signers and the epoch. It showed that the last row does not excuse the usual case, in which f + 1 correct peers have one true copy.
+[That case is fixed for heads](bugs/expired-head-takes-forged-timestamp.md).

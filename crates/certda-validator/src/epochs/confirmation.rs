@@ -106,6 +106,8 @@ impl Validator {
         if certificates.is_empty() {
             return Ok(Confirmations::default());
         }
+        let (certificates, mut unconfirmed) =
+            self.import_expired_heads(certificates, timeout).await?;
         let create_claim = |certificate: &Certificate| {
             let app_id = certificate.subject.app_id();
             match self.log.lock_app(app_id).is_new_head(certificate) {
@@ -115,6 +117,7 @@ impl Validator {
         };
         let mut result = (self.confirm_certificates(certificates, create_claim, timeout)).await;
         (self.append_certificates(std::mem::take(&mut result.accepted))).await?;
+        result.unconfirmed.append(&mut unconfirmed);
         Ok(result)
     }
 
@@ -133,7 +136,10 @@ impl Validator {
             return result;
         }
         for chunk in certificates.chunks(MAX_LIST_LENGTH) {
-            let answers = self.poll_claims(chunk, &create_claim, timeout).await;
+            let is_expired = |certificate: &_| self.is_certificate_expired(certificate);
+            let answers = self
+                .poll_claims(chunk, &create_claim, is_expired, timeout)
+                .await;
             let is_short = answers.answers().len() < self.network.thresholds().restart_peer_count();
             for (index, old) in chunk.iter().enumerate() {
                 match old.confirm_claim(&answers, |confirmations| confirmations[index]) {
@@ -149,11 +155,12 @@ impl Validator {
     }
 
     /// Asks `f + 1` peers, and another one for each that does not confirm every claim. Each answer has
-    /// an item for each of `certificates`.
-    async fn poll_claims(
+    /// an item for each of `certificates`. For those that `is_expired` accepts, any expired copy confirms.
+    pub(super) async fn poll_claims(
         &self,
         certificates: &[OldCertificate],
         create_claim: impl Fn(&Certificate) -> CertificateClaim,
+        is_expired: impl Fn(&Certificate) -> bool,
         timeout: Duration,
     ) -> EpochAnswers<Vec<Option<CertificateTimes>>> {
         let (mut answers, started_at) = (EpochAnswers::new(&self.network), Instant::now());
@@ -164,7 +171,7 @@ impl Validator {
         };
         let mut tallies = Vec::from_iter(certificates.map(|certificate| Tally {
             times: CertificateTimes::from_certificate(answers.network(), certificate),
-            is_expired: self.is_certificate_expired(certificate),
+            is_expired: is_expired(certificate),
             copies: CertificateCopies::default(),
         }));
         let ask_peer = |peer| {

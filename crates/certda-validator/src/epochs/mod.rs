@@ -8,6 +8,7 @@
 mod confirmation;
 mod discovery;
 mod end_times;
+mod expired_heads;
 mod peer_transport;
 mod retirement;
 mod seat;

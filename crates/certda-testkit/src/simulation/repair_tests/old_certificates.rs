@@ -383,10 +383,9 @@ async fn a_forced_recovery_takes_the_old_certificates_of_a_single_survivor() {
     finish_test(&world);
 }
 
-/// Expired copies of a head count as equal, so the correct peers confirm the liar's.
+/// The liar offers its copy of each head first.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an expired head has a forged timestamp")]
-async fn known_issue_a_new_seat_takes_a_forged_timestamp_for_an_expired_head() {
+async fn a_new_seat_takes_no_forged_timestamp_for_an_expired_head() {
     let retention = Duration::from_secs(10);
     let world = start_epoch_network(|scenario| {
         (scenario.byzantine).insert(LIAR, vec![ValidatorBehavior::SignEverything]);
@@ -424,7 +423,7 @@ async fn known_issue_a_new_seat_takes_a_forged_timestamp_for_an_expired_head() {
             assert_eq!(
                 answer.app_state.head.unwrap().timestamp,
                 head.timestamp,
-                "known issue: an expired head has a forged timestamp"
+                "an expired head has a forged timestamp"
             );
         }
     }
