@@ -73,7 +73,7 @@ impl CatchUp {
     }
 
     /// Counts `peer`'s answer to `round`. The caller has merged the whole answer and synced it,
-    /// unless it can vote already and this is the peer's first answer of the full pass.
+    /// unless this is the peer's first answer of the full pass.
     pub fn handle_answer(
         &mut self,
         round: Round,
@@ -98,13 +98,27 @@ impl CatchUp {
             *uptime = first_answer;
         }
         uptime.last_answered = uptime.last_answered.max(round);
-        // These peers all answered before `round` began and again after it began.
+        // Answers of different rounds overlap, so the common round can be earlier than this answer's.
+        let rounds = BTreeSet::from_iter(self.uptimes.values().map(|uptime| uptime.last_answered));
+        self.is_full_pass_complete |= rounds.into_iter().any(|round| self.is_spanned(round));
+    }
+
+    /// Whether enough peers answered before `round` began, and again after it began.
+    fn is_spanned(&self, round: Round) -> bool {
         let spanning_peers = self
             .uptimes
             .values()
             .filter(|uptime| uptime.first_answer_during < round && round <= uptime.last_answered);
-        self.is_full_pass_complete |=
-            spanning_peers.count() >= self.thresholds.full_pass_peer_count();
+        spanning_peers.count() >= self.thresholds.full_pass_peer_count()
+    }
+
+    /// Whether a query to `peer` in the current round can bring the full pass closer to its end.
+    pub fn needs_full_pass_answer(&self, peer: ValidatorIndex) -> bool {
+        self.uptimes.get(&peer).is_none_or(|own| {
+            self.uptimes.len() >= self.thresholds.full_pass_peer_count()
+                && (self.uptimes.values())
+                    .any(|other| other.first_answer_during >= own.last_answered)
+        })
     }
 
     pub fn has_answered(&self, peer: ValidatorIndex) -> bool {

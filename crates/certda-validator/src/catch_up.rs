@@ -20,8 +20,13 @@ const RECOVERY_QUERY_SPACING: Duration = Duration::from_millis(5);
 const BACKGROUND_QUERY_SPACING: Duration = Duration::from_millis(200);
 const PROBE_SPACING: Duration = Duration::from_millis(20);
 const MAX_FULL_PASS_ROUND_PAUSE: Duration = Duration::from_secs(4);
+/// After a loss, a round queries only the peers whose answers the pass still needs.
+const MAX_RECOVERY_ROUND_PAUSE: Duration = Duration::from_secs(1);
 /// With `f` peers down a pass cannot complete, and a validator that votes repeats it this rarely.
 const MAX_BACKGROUND_ROUND_PAUSE: Duration = Duration::from_secs(30);
+/// All peers' answers share this validator's link, and a repeated query would wait behind the first
+/// one's answer. A silent peer delays only the next query to itself.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The page after this id is empty, so a query for it returns only the peer's boot id.
 pub(crate) const LAST_APP_ID: AppId = AppId([u8::MAX; 32]);
 
@@ -166,6 +171,12 @@ impl Validator {
         let mut uncounted_apps = BTreeMap::new();
         let mut next_round_at = started_at;
         let mut round_pause = RESTART_ROUND_INTERVAL;
+        // After a loss, no answer before the full pass counts, and the rebuild needs the link.
+        let validator_count = u32::try_from(thresholds.validator_count()).unwrap_or(u32::MAX);
+        let early_spacing = match initial.has_lost_locks {
+            true => BACKGROUND_QUERY_SPACING.min(rules.full_pass_delay() / 2 / validator_count),
+            false => Duration::ZERO,
+        };
         while !rules.is_full_pass_complete() {
             self.health.record_catch_up(&rules, started_at);
             tokio::select! {
@@ -192,17 +203,21 @@ impl Validator {
                 () = sleep_until(next_round_at) => {
                     let now = Instant::now();
                     let (is_full_pass, can_vote) = (now >= full_pass_at, self.can_vote());
-                    let spacing = match (can_vote, is_full_pass || initial.has_lost_locks) {
+                    let spacing = match (can_vote, is_full_pass) {
                         (true, _) => BACKGROUND_QUERY_SPACING,
                         (false, true) => RECOVERY_QUERY_SPACING,
-                        (false, false) => Duration::ZERO,
+                        (false, false) => early_spacing,
                     };
                     let round = rules.begin_round(now - started_at);
                     let mut send_at = now;
                     for peer in self.shuffle_peers() {
-                        let is_needed = is_full_pass || !(can_vote || rules.has_answered(peer));
+                        let is_needed = match is_full_pass {
+                            true => !initial.has_lost_locks || rules.needs_full_pass_answer(peer),
+                            false => !(can_vote || rules.has_answered(peer)),
+                        };
                         if is_needed && queried_peers.insert(peer) {
-                            let is_probe = can_vote && !rules.has_answered_full_pass(peer);
+                            let is_probe = (can_vote || (is_full_pass && initial.has_lost_locks))
+                                && !rules.has_answered_full_pass(peer);
                             let after = is_probe.then_some(LAST_APP_ID);
                             let (merge_lock, merged_states) = (&merge_lock, &merged_states);
                             queries.push(async move {
@@ -210,24 +225,28 @@ impl Validator {
                                 let result = match can_vote {
                                     true => (self.merge_uncovered_apps(peer, after, merge_lock, merged_states).await)
                                         .map(|boot_id| (boot_id, BTreeSet::new())),
-                                    false => self.merge_peer_state(peer, kind, merge_lock).await,
+                                    false if is_probe => (self.fetch_boot_id(peer).await).map(|boot_id| (boot_id, BTreeSet::new())),
+                                    false => self.merge_peer_state(peer, kind, merge_lock, PAGE_TIMEOUT).await,
                                 };
                                 (round, peer, result)
                             });
-                            send_at += if is_probe { PROBE_SPACING } else { spacing };
+                            send_at += if is_probe { spacing.min(PROBE_SPACING) } else { spacing };
+                            if !is_full_pass {
+                                send_at = send_at.min(full_pass_at);
+                            }
                         }
                     }
                     next_round_at = if is_full_pass {
-                        round_pause = (2 * round_pause).min(if can_vote {
-                            MAX_BACKGROUND_ROUND_PAUSE
-                        } else {
-                            MAX_FULL_PASS_ROUND_PAUSE
+                        round_pause = (2 * round_pause).min(match (can_vote, initial.has_lost_locks) {
+                            (true, _) => MAX_BACKGROUND_ROUND_PAUSE,
+                            (false, true) => MAX_RECOVERY_ROUND_PAUSE,
+                            (false, false) => MAX_FULL_PASS_ROUND_PAUSE,
                         });
                         send_at + round_pause
                     } else if can_vote {
                         full_pass_at
                     } else {
-                        send_at + RESTART_ROUND_INTERVAL
+                        full_pass_at.min(send_at + RESTART_ROUND_INTERVAL)
                     };
                 }
             }

@@ -5,7 +5,7 @@
 //! so one of those peers reports its header unless `q` validators are lost, skipped or dishonest.
 //! See journal/forced-recovery.md.
 
-use crate::peers::PeerError;
+use crate::peers::{PEER_TIMEOUT, PeerError};
 use crate::validator::Validator;
 use certda_core::{BootId, CatchUp, LockKind, Refusal, ValidatorIndex};
 use certda_net::CallError;
@@ -141,8 +141,8 @@ impl Validator {
     ) -> Result<Survivors, ForcedRecoveryError> {
         let merge_lock = Mutex::new(());
         let peers = BTreeSet::from_iter(self.shuffle_peers());
-        let queries =
-            (peers.iter()).map(|peer| self.merge_peer_state(*peer, LockKind::Loss, &merge_lock));
+        let queries = (peers.iter())
+            .map(|peer| self.merge_peer_state(*peer, LockKind::Loss, &merge_lock, PEER_TIMEOUT));
         let (mut survivors, mut causes) = (Survivors::new(), Vec::new());
         for (peer, result) in peers.iter().zip(join_all(queries).await) {
             match result {

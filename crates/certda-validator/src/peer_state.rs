@@ -1,8 +1,9 @@
 //! Verifies and merges the heads, locks, rounds, marks and intents that one peer reports (S8, S18).
 
 use crate::accounts::is_unknown_app;
+use crate::catch_up::LAST_APP_ID;
 use crate::epochs::BLOCKING_CONFIRMATION_TIMEOUT;
-use crate::peers::PeerError;
+use crate::peers::{PEER_TIMEOUT, PeerError};
 use crate::validator::Validator;
 use certda_core::{
     AppId, AppState, AppsPage, BootId, Epoch, LockKind, Network, Record, Request, Response,
@@ -10,6 +11,7 @@ use certda_core::{
 };
 use certda_net::JobClass;
 use std::collections::BTreeSet;
+use std::time::Duration;
 use tokio::sync::Mutex;
 
 /// The position in an answer of several pages, which must ascend and come from one process.
@@ -52,13 +54,14 @@ impl Validator {
         peer: ValidatorIndex,
         kind: LockKind,
         merge_lock: &Mutex<()>,
+        page_timeout: Duration,
     ) -> Result<(BootId, BTreeSet<AppId>), PeerError> {
         let (mut cursor, mut uncounted) = (PageCursor::new(None), BTreeSet::new());
         loop {
             let request = Request::CatchUp {
                 after: cursor.after,
             };
-            let (page, suspended) = self.fetch_page_with_suspensions(peer, &request).await?;
+            let (page, suspended) = self.fetch_page_within(page_timeout, peer, &request).await?;
             cursor.advance_past_page(page.boot_id, &page.apps.0, page.has_more)?;
             uncounted.extend(self.merge_page(page.apps.0, kind, merge_lock).await?);
             uncounted.extend(suspended);
@@ -67,6 +70,15 @@ impl Validator {
                 return Ok((page.boot_id, uncounted));
             }
         }
+    }
+
+    /// Fails if the peer has lost its locks.
+    pub(crate) async fn fetch_boot_id(&self, peer: ValidatorIndex) -> Result<BootId, PeerError> {
+        let after = Some(LAST_APP_ID);
+        let page = self
+            .fetch_apps_page(peer, &Request::CatchUp { after })
+            .await?;
+        Ok(page.boot_id)
     }
 
     /// Peers mostly report the same heads. Under `merge_lock` each is verified once.
@@ -99,7 +111,16 @@ impl Validator {
         peer: ValidatorIndex,
         request: &Request,
     ) -> Result<(AppsPage, BTreeSet<AppId>), PeerError> {
-        match self.call_peer(peer, request).await? {
+        self.fetch_page_within(PEER_TIMEOUT, peer, request).await
+    }
+
+    async fn fetch_page_within(
+        &self,
+        timeout: Duration,
+        peer: ValidatorIndex,
+        request: &Request,
+    ) -> Result<(AppsPage, BTreeSet<AppId>), PeerError> {
+        match self.call_peer_within(timeout, peer, request).await? {
             Response::AppsWithIntents {
                 mut page,
                 intents,

@@ -303,6 +303,28 @@ fn a_restart_needs_2f_answers() {
 }
 
 #[test]
+fn a_full_pass_counts_answers_to_different_rounds_after_a_common_instant() {
+    let mut catch_up = CatchUp::new(Thresholds::new(4).unwrap(), &Parameters::default(), true);
+    let elapsed = 2 * catch_up.full_pass_delay();
+    // Each round has one answer. The first three only date the boot ids.
+    for (peer, needed_peers) in [
+        (1, &[1, 2, 3][..]),
+        (2, &[2, 3]),
+        (3, &[3]),
+        (1, &[1, 2, 3]),
+        (2, &[2, 3]),
+        (3, &[3]),
+    ] {
+        assert!(!catch_up.is_full_pass_complete());
+        let round = catch_up.begin_round(elapsed);
+        let is_needed = |peer: &u16| catch_up.needs_full_pass_answer(ValidatorIndex(*peer));
+        assert_eq!(Vec::from_iter((1..=3).filter(is_needed)), needed_peers);
+        catch_up.handle_answer(round, ValidatorIndex(peer), BootId([0; 16]), elapsed);
+    }
+    assert!(catch_up.is_full_pass_complete());
+}
+
+#[test]
 fn no_fence_of_a_higher_sequence_blocks_a_repeated_vote() {
     let mut state = create_state(&["a"], Own);
     // An earlier release has denied sequence 1.
