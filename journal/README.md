@@ -89,6 +89,7 @@ validator. The [glossary](../docs/glossary.md) has the present terms. T1, T2 and
 | [many-apps.md](many-apps.md) | The memory and the gateway's work for 30,000 apps |
 | [relocation.md](relocation.md) | Disk space after a refill |
 | [rebuild.md](rebuild.md) | Rebuilding a lost disk: the roofline, and a share instead of pauses |
+| [narrow-link-recovery.md](narrow-link-recovery.md) | A rebuild, a catch-up and a completion behind 10 Mbit/s |
 | [repair.md](repair.md) | Repair: what is compared, and who decodes |
 | [background-work.md](background-work.md) | Background work beside nominal load |
 | [store-maintenance.md](store-maintenance.md) | The store's maintenance for each block, memory for each app, and bytes stored |

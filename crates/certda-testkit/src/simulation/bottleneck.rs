@@ -1,4 +1,4 @@
-//! One link that all hosts share. It drops what its buffer cannot hold, so connections are delayed unevenly.
+//! A link that connections share. It drops what its buffer cannot hold, so connections are delayed unevenly.
 
 use parking_lot::Mutex;
 use std::time::Duration;

@@ -11,7 +11,8 @@ use certda_core::{
     ValidatorInfo, decode, encode,
 };
 use certda_net::{
-    CallError, ConnectionEpoch, RequestHeader, Transport, check_request_epoch, is_bound_to_epoch,
+    CallError, ClientProgress, ConnectionEpoch, RequestHeader, Transport, check_request_epoch,
+    is_bound_to_epoch,
 };
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -20,10 +21,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Waker};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 
 const MAX_QUEUED_FRAMES: usize = 8192;
+/// Connections take turns on a host's link with one TLS record each.
+const RECORD_BYTES: usize = 16 << 10;
 
 struct Frame {
     /// `None` for a one-way request.
@@ -79,10 +83,12 @@ fn create_frame(process: &Process, request_id: Option<u64>, payload: Vec<u8>) ->
 }
 
 /// The next frame from `source` to `process`, or `None` if the connection is closed or reset.
+/// `report_progress` gets the bytes of each record that has crossed a host's link.
 async fn receive_frame(
     process: &Process,
     source: Host,
     frames: &mut mpsc::Receiver<Frame>,
+    report_progress: impl Fn(usize),
 ) -> Option<Frame> {
     let (frame, world) = (frames.recv().await?, &process.world);
     let arrives_at = frame.arrives_at + world.get_added_latency(source, process.host);
@@ -92,6 +98,12 @@ async fn receive_frame(
     let byte_count = frame.payload.len();
     if let Some(duration) = world.compute_transfer_duration(source, process.host, byte_count) {
         sleep(duration).await;
+    }
+    for link in world.list_host_links(source, process.host) {
+        for record in frame.payload.chunks(RECORD_BYTES) {
+            link.transmit_frame(record.len()).await;
+            report_progress(record.len());
+        }
     }
     if let Some(bottleneck) = world.get_bottleneck().filter(|_| source != process.host) {
         bottleneck.transmit_frame(byte_count).await;
@@ -159,7 +171,7 @@ impl SimulatedTransport {
                 request_id: Some(request_id),
                 payload,
                 ..
-            }) = receive_frame(&client, source, &mut responses).await
+            }) = receive_frame(&client, source, &mut responses, drop).await
             {
                 received_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
                 let call = (state.lock().connections.get_mut(&validator))
@@ -295,7 +307,16 @@ impl ServerEnd {
         world.wait_for_link(process.host, self.client).await;
         let source = IpAddr::V6(Ipv6Addr::from_bits((self.client as u128) << 64));
         let session = self.server.service.clone().open_session(source, binding);
-        while let Some(frame) = receive_frame(process, self.client, &mut requests).await {
+        let report_progress = |byte_count: usize| {
+            let progress = ClientProgress {
+                moved_bytes: byte_count as u64,
+                is_waiting: false,
+            };
+            let _ = session.poll_eviction(&mut Context::from_waker(Waker::noop()), progress);
+        };
+        while let Some(frame) =
+            receive_frame(process, self.client, &mut requests, &report_progress).await
+        {
             let request_id = frame.request_id;
             let Ok(request) = decode::<Request>(&frame.payload) else {
                 break;

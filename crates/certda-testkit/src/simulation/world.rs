@@ -66,6 +66,8 @@ struct Conditions {
     peer_bytes_per_second: Option<u64>,
     /// Carries the messages of all hosts.
     bottleneck: Option<Arc<Bottleneck>>,
+    /// The uplink and the downlink of a host, which its connections share.
+    host_links: BTreeMap<Host, [Arc<Bottleneck>; 2]>,
     /// When each blocked link, from a host to a host, opens again.
     blocked_links: BTreeMap<(Host, Host), Instant>,
 }
@@ -253,6 +255,20 @@ impl World {
 
     pub fn get_bottleneck(&self) -> Option<Arc<Bottleneck>> {
         self.conditions.lock().bottleneck.clone()
+    }
+
+    #[cfg(test)]
+    pub fn set_host_link(&self, host: Host, uplink: Bottleneck, downlink: Bottleneck) {
+        (self.conditions.lock().host_links).insert(host, [uplink, downlink].map(Arc::new));
+    }
+
+    /// The limited links of the two hosts that a message crosses.
+    pub fn list_host_links(&self, source: Host, destination: Host) -> Vec<Arc<Bottleneck>> {
+        let links = &self.conditions.lock().host_links;
+        let uplink = links.get(&source).map(|[uplink, _]| uplink);
+        let downlink = links.get(&destination).map(|[_, downlink]| downlink);
+        let crossed = uplink.into_iter().chain(downlink);
+        crossed.filter(|_| source != destination).cloned().collect()
     }
 
     /// `None` if the link's bandwidth is unlimited.

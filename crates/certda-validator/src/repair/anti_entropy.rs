@@ -38,6 +38,8 @@ const FULL_EXCHANGE_DURATION: Duration = Duration::from_secs(160);
 const CONCURRENT_EXCHANGE_COUNT: usize = 6;
 /// One more exchange starts this often while the imports have capacity, so slow peers occupy no slot.
 const EXTRA_EXCHANGE_INTERVAL: Duration = Duration::from_millis(50);
+/// While a history is downloaded, each further exchange lists all of its keys again.
+const MAX_HISTORY_EXCHANGE_COUNT: usize = 2 * CONCURRENT_EXCHANGE_COUNT;
 /// While apps write, the exchanges of a background pass start this far apart, plus half
 /// of the background pause. See journal/background-work.md.
 const BACKGROUND_EXCHANGE_INTERVAL: Duration = Duration::from_millis(200);
@@ -102,12 +104,17 @@ impl Validator {
         let mut lock_loss = None;
         loop {
             // Peers get time to verify the certificates that this validator may have missed.
-            sleep(CHECKPOINT_INTERVAL + RETRY_DELAY).await;
+            let verified_at = Instant::now() + CHECKPOINT_INTERVAL + RETRY_DELAY;
             // A comparison before the validator votes gets repair going, but others may still add
             // votes to one that it lost, so it does not count.
-            let (comparison, is_final) = (self.get_current_comparison(), self.can_vote());
+            let has_lost_locks = self.catch_up.borrow().has_lost_locks;
+            if !has_lost_locks {
+                sleep_until(verified_at).await;
+            }
+            let comparison = self.get_current_comparison();
+            let is_final = !has_lost_locks && self.can_vote();
             // Each loss in `comparison` precedes this, however long the first round takes.
-            let started_at = Instant::now();
+            let started_at = Instant::now().max(verified_at);
             if !is_final && comparison.lock_loss_count > 0 {
                 lock_loss = Some((comparison, started_at));
             }
@@ -251,7 +258,10 @@ impl Validator {
             };
             if next_extra_at <= now {
                 next_extra_at = now + interval;
-                free_count += usize::from(self.repair.imports.available_permits() > 0);
+                let has_enough =
+                    exchanges.len() >= MAX_HISTORY_EXCHANGE_COUNT && self.is_downloading_history();
+                free_count +=
+                    usize::from(self.repair.imports.available_permits() > 0 && !has_enough);
             }
             let take_due_peer = || {
                 let mut due = waiting.iter().take_while(|(_, start_at)| *start_at <= now);

@@ -5,6 +5,7 @@
 //! first one that does not ends its exchange.
 
 use super::leases::Lease;
+use super::peer_traffic::compute_transfer_timeout;
 use crate::peers::{PEER_TIMEOUT, PeerError};
 use crate::tuning::SUBMISSION_POLL_INTERVAL;
 use crate::validator::Validator;
@@ -13,6 +14,7 @@ use certda_core::{
     Timestamp, ValidatorIndex,
 };
 use certda_net::JobClass;
+use certda_store::{Store, StoreError};
 use std::ops::Range;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -25,6 +27,10 @@ const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// An import this long is part of a history, and the next one follows within the interval.
 const MIN_HISTORY_IMPORT_LENGTH: usize = MAX_LIST_LENGTH / 2;
 const MAX_HISTORY_IMPORT_INTERVAL: Duration = Duration::from_millis(1500);
+/// About the size of a state certificate, for the timeout of a download.
+const CERTIFICATE_BYTES: u64 = 300;
+/// A shorter list of keys is looked up without a scan.
+const MIN_SCANNED_KEY_COUNT: usize = 32;
 
 /// The missing keys that an exchange fetches at its end.
 struct PendingKeys {
@@ -50,6 +56,10 @@ impl Validator {
     pub(super) fn is_importing_history(&self) -> bool {
         let imported_at = *self.repair.history_imported_at.lock();
         imported_at.is_some_and(|instant| instant.elapsed() < MAX_HISTORY_IMPORT_INTERVAL)
+    }
+
+    pub(super) fn is_downloading_history(&self) -> bool {
+        self.is_importing_history() || self.repair.leases.count_keys() >= MIN_HISTORY_IMPORT_LENGTH
     }
 
     /// Covers every unexpired timestamp outside `skipped`, however far ahead of the clock.
@@ -235,7 +245,10 @@ impl Validator {
         let request = Request::GetCertificates {
             keys: List(lease.keys.clone()),
         };
-        let Response::Certificates(List(certificates)) = self.call_peer(peer, &request).await?
+        let timeout =
+            PEER_TIMEOUT + compute_transfer_timeout(CERTIFICATE_BYTES * lease.keys.len() as u64);
+        let Response::Certificates(List(certificates)) =
+            self.call_peer_within(timeout, peer, &request).await?
         else {
             return Err(PeerError::UnexpectedResponse);
         };
@@ -278,17 +291,37 @@ impl Validator {
         &self,
         keys: Vec<CertificateKey>,
     ) -> Result<Vec<CertificateKey>, PeerError> {
-        let select = self.run_on_store(JobClass::Read, move |store| {
-            let mut missing_keys = Vec::new();
-            for key in keys {
-                if !store.contains_certificate(&key)? {
-                    missing_keys.push(key);
-                }
-            }
-            Ok(missing_keys)
-        });
-        Ok(select.await?)
+        let select = move |store: &Store| remove_stored_keys(store, keys);
+        Ok(self.run_on_store(JobClass::Read, select).await?)
     }
+}
+
+/// A list of keys is usually dense, so one scan of the inventory replaces most lookups.
+fn remove_stored_keys(
+    store: &Store,
+    keys: Vec<CertificateKey>,
+) -> Result<Vec<CertificateKey>, StoreError> {
+    let (mut stored_keys, mut scanned_range) = (Vec::new(), None);
+    if keys.len() >= MIN_SCANNED_KEY_COUNT
+        && let Some((&first, &last)) = keys.iter().min().zip(keys.iter().max())
+    {
+        let limit = 2 * keys.len();
+        stored_keys = store.list_certificate_keys(&first, last.timestamp, limit)?;
+        let end = CertificateKey {
+            timestamp: last.timestamp,
+            subject_hash: SubjectHash::ZERO,
+        };
+        scanned_range = Some((first, stored_keys.get(limit - 1).copied().unwrap_or(end)));
+    }
+    let mut missing_keys = Vec::new();
+    for key in keys {
+        let is_stored = match scanned_range.is_some_and(|(start, end)| start < key && key < end) {
+            true => stored_keys.binary_search(&key).is_ok(),
+            false => store.contains_certificate(&key)?,
+        };
+        missing_keys.extend((!is_stored).then_some(key));
+    }
+    Ok(missing_keys)
 }
 
 /// Takes from `stack` the buckets that directly follow `end`, end by `until` and fit the same list,

@@ -3,6 +3,7 @@
 //! Each recipient has its own task and its own record, so one that answers slowly or never delays
 //! only its own requests.
 
+use super::peer_traffic::compute_transfer_timeout;
 use super::share::compute_fragment_cost;
 use crate::peers::PeerError;
 use crate::validator::Validator;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+/// Each call also gets the time for the fragments that are on the recipient's connection.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(4);
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(15);
 /// A recipient with this many unfinished deliveries, or with the fragments of blobs of this total size,
@@ -36,6 +38,8 @@ struct Recipient {
     pending: Vec<Vec<BlobId>>,
     /// The total size of those blobs that are decoded.
     pending_bytes: u64,
+    /// The total length of the fragments that those deliveries have sent.
+    sent_bytes: u64,
     delivered_at: BTreeMap<BlobId, Instant>,
     has_finished: Arc<Notify>,
 }
@@ -80,6 +84,8 @@ pub(super) struct Delivery {
     blob_ids: Vec<BlobId>,
     /// Its part of `Recipient::pending_bytes`.
     blob_bytes: u64,
+    /// Its part of `Recipient::sent_bytes`.
+    sent_bytes: u64,
     needs: BoxFuture<'static, Result<Response, PeerError>>,
     delivered_ids: Vec<BlobId>,
 }
@@ -94,7 +100,7 @@ impl Validator {
     ) -> Option<Delivery> {
         let mut blob_ids = blob_ids.to_vec();
         blob_ids.sort_unstable();
-        {
+        let timeout = {
             let mut recipients = self.repair.repairer.deliveries.recipients.lock();
             let state = recipients.entry(recipient).or_default();
             let is_full = state.pending.len() >= MAX_PENDING_COUNT
@@ -103,7 +109,8 @@ impl Validator {
                 return None;
             }
             state.pending.push(blob_ids.clone());
-        }
+            OFFER_TIMEOUT + compute_transfer_timeout(state.sent_bytes)
+        };
         let request = Request::GetNeeds {
             blob_ids: List(blob_ids.clone()),
         };
@@ -112,9 +119,8 @@ impl Validator {
             recipient,
             blob_ids,
             blob_bytes: 0,
-            needs: self
-                .call_peer_within(OFFER_TIMEOUT, recipient, &request)
-                .boxed(),
+            sent_bytes: 0,
+            needs: self.call_peer_within(timeout, recipient, &request).boxed(),
             delivered_ids: Vec::new(),
         })
     }
@@ -146,8 +152,16 @@ impl Delivery {
         let costs =
             (fragments.iter()).map(|(_, fragment)| compute_fragment_cost(fragment.data.len()));
         repairer.share.lock().charge_bytes(costs.sum());
+        let lengths = (fragments.iter()).map(|(_, fragment)| fragment.data.len() as u64);
+        self.sent_bytes = lengths.sum();
+        let mut timeout = {
+            let mut recipients = repairer.deliveries.recipients.lock();
+            let state = recipients.entry(self.recipient).or_default();
+            state.sent_bytes += self.sent_bytes;
+            compute_transfer_timeout(state.sent_bytes)
+        };
         // The lists are sent together, so that they share the recipient's sync.
-        let (mut responses, mut timeout) = (Vec::new(), Duration::ZERO);
+        let mut responses = Vec::new();
         while !fragments.is_empty() {
             let mut byte_count = 0;
             let fitting = fragments.iter().take_while(|(_, fragment)| {
@@ -183,6 +197,7 @@ impl Drop for Delivery {
             state.pending.swap_remove(index);
         }
         state.pending_bytes -= self.blob_bytes;
+        state.sent_bytes -= self.sent_bytes;
         (state.delivered_at).retain(|_, instant| now - *instant < DELIVERY_MEMORY);
         (state.delivered_at).extend(self.delivered_ids.iter().map(|blob_id| (*blob_id, now)));
         state.has_finished.notify_waiters();

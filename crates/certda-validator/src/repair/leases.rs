@@ -26,6 +26,10 @@ pub(super) struct Lease<'a> {
 }
 
 impl KeyLeases {
+    pub fn count_keys(&self) -> usize {
+        self.0.lock().len()
+    }
+
     /// Moves the keys without a lease, or all with `is_forced`, from `keys` into a new lease.
     pub fn acquire_lease(&self, keys: &mut Vec<CertificateKey>, is_forced: bool) -> Lease<'_> {
         let (mut ends, now) = (self.0.lock(), Instant::now());

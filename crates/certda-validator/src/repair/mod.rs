@@ -14,6 +14,8 @@ mod expired_states;
 mod invalid_encoding;
 mod lapsed_blobs;
 mod leases;
+mod open_batches;
+mod peer_traffic;
 mod progress;
 mod proof_admission;
 mod proof_download;
@@ -38,12 +40,13 @@ use invalid_encoding::ProofQueue;
 use lapsed_blobs::LapsedBlobs;
 use leases::KeyLeases;
 use parking_lot::Mutex;
+use peer_traffic::PeerTraffic;
 use progress::ComparisonProgress;
 use proof_admission::ProofAdmissions;
 use proof_voting::ProofVoting;
 use receiver::UnsyncedBlobs;
 use repairer::Repairer;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::Semaphore;
@@ -63,6 +66,7 @@ pub(crate) struct Repair {
     expired_missing_count: AtomicU64,
     lapsed_blobs: Arc<LapsedBlobs>,
     leases: KeyLeases,
+    pub peer_traffic: PeerTraffic,
     /// The buckets that each peer's periodic exchange has yet to visit.
     paused_exchanges: Mutex<BTreeMap<ValidatorIndex, Vec<BucketSummary>>>,
     imports: Semaphore,
@@ -70,6 +74,8 @@ pub(crate) struct Repair {
     coding_lock: tokio::sync::Mutex<()>,
     history_imported_at: Mutex<Option<Instant>>,
     repairer: Repairer,
+    /// While this validator's link is full, the only offers that it accepts: those that it requested.
+    accepted_offers: Mutex<Option<BTreeSet<(ValidatorIndex, BlobId)>>>,
     unsynced_blobs: UnsyncedBlobs,
     encoding_reports: EncodingReports,
     proof_queue: ProofQueue,
@@ -86,10 +92,12 @@ impl Repair {
             paused_exchanges: Mutex::default(),
             lapsed_blobs: Arc::default(),
             leases: KeyLeases::default(),
+            peer_traffic: PeerTraffic::new(thresholds),
             imports: Semaphore::new(CONCURRENT_IMPORT_COUNT),
             coding_lock: tokio::sync::Mutex::default(),
             history_imported_at: Mutex::default(),
             repairer: Repairer::new(limits),
+            accepted_offers: Mutex::default(),
             unsynced_blobs: UnsyncedBlobs::default(),
             encoding_reports: EncodingReports::default(),
             proof_queue: ProofQueue::default(),

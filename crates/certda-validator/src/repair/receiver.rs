@@ -2,7 +2,7 @@
 
 use crate::promises::verify_assigned_fragment;
 use crate::validator::{Validator, to_refusal};
-use certda_core::{BlobId, Fragment, List, Record, Refusal, Response, Timestamp};
+use certda_core::{BlobId, Fragment, List, Record, Refusal, Response, Timestamp, ValidatorIndex};
 use certda_net::JobClass;
 use certda_store::{BlobStatus, SpaceClass, Store};
 use parking_lot::Mutex;
@@ -75,19 +75,28 @@ impl Validator {
         })
     }
 
-    pub(crate) async fn answer_needs(&self, blob_ids: Vec<BlobId>) -> Result<Response, Refusal> {
+    pub(crate) async fn answer_needs(
+        &self,
+        peer: ValidatorIndex,
+        blob_ids: Vec<BlobId>,
+    ) -> Result<Response, Refusal> {
         // Sampled before the lookups, because a sync moves a blob from this set to the store.
-        let are_unsynced: Vec<_> = {
+        let are_declined: Vec<_> = {
             let unsynced = self.repair.unsynced_blobs.0.lock();
-            blob_ids.iter().map(|id| unsynced.contains(id)).collect()
+            let accepted = self.repair.accepted_offers.lock();
+            let is_declined = |id: &BlobId| {
+                unsynced.contains(id)
+                    || (accepted.as_ref()).is_some_and(|offers| !offers.contains(&(peer, *id)))
+            };
+            blob_ids.iter().map(is_declined).collect()
         };
         let needs = self
             .find_needs(&blob_ids)
             .await?
             .into_iter()
-            .zip(are_unsynced);
-        let is_needed = |(need, is_unsynced): (Option<Need>, bool)| {
-            !is_unsynced && need.is_some_and(|need| !need.is_renewal)
+            .zip(are_declined);
+        let is_needed = |(need, is_declined): (Option<Need>, bool)| {
+            !is_declined && need.is_some_and(|need| !need.is_renewal)
         };
         Ok(Response::Needs(List(needs.map(is_needed).collect())))
     }

@@ -167,9 +167,13 @@ impl Validator {
         index: ValidatorIndex,
     ) -> Result<tokio::sync::OwnedSemaphorePermit, Refusal> {
         let is_own = index == self.index;
+        // A few large blobs can fill the link of a rebuild as well as many small ones.
+        let is_rebuilding =
+            (self.repair.progress).has_unrestored_lock_loss(self.get_current_comparison());
+        let max_backlog = if is_rebuilding { 0 } else { MAX_OWN_BACKLOG };
         if !is_own
             && (self.catch_up.borrow().has_lost_locks
-                || self.count_unexpired_missing() > MAX_OWN_BACKLOG)
+                || self.count_unexpired_missing() > max_backlog)
         {
             return Err(Refusal::CatchingUp);
         }

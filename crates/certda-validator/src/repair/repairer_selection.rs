@@ -13,7 +13,7 @@ use tokio::time::Instant;
 const OWN_ATTEMPT_PERIOD: u32 = 4;
 const MIN_SUSPENSION: Duration = Duration::from_secs(2);
 const MAX_SUSPENSION: Duration = Duration::from_secs(60);
-/// A batch is stalled after this many times the median duration, and no sooner than the minimum.
+/// A batch is late after a silence of this many times the median response time, and no sooner than the minimum.
 const STALL_FACTOR: u32 = 5;
 const MIN_STALL_DURATION: Duration = Duration::from_secs(1);
 
@@ -51,7 +51,7 @@ struct Suspension {
 pub(super) struct RepairerSelection {
     own_index: ValidatorIndex,
     suspensions: BTreeMap<ValidatorIndex, Suspension>,
-    /// The latest batch of each validator, so that `f` of them cannot move the median.
+    /// The response time of each validator's latest batch, so that `f` of them cannot move the median.
     durations: Vec<Duration>,
 }
 
@@ -69,7 +69,8 @@ impl RepairerSelection {
             && (self.suspensions.get(&validator)).is_none_or(|suspension| suspension.end <= now)
     }
 
-    /// The repairers for the next attempt at a blob, the preferred one first.
+    /// The repairers for the next attempt at a blob, the preferred one first. It is empty if no
+    /// candidate is available.
     pub fn order_candidates(
         &self,
         mut candidates: Vec<ValidatorIndex>,
@@ -77,15 +78,15 @@ impl RepairerSelection {
     ) -> Vec<ValidatorIndex> {
         let now = Instant::now();
         candidates.retain(|candidate| self.is_available(*candidate, now));
-        if candidates.is_empty() || failure_count % OWN_ATTEMPT_PERIOD == OWN_ATTEMPT_PERIOD - 1 {
+        if failure_count % OWN_ATTEMPT_PERIOD == OWN_ATTEMPT_PERIOD - 1 {
             return vec![self.own_index];
         }
-        let first_index = failure_count as usize % candidates.len();
+        let first_index = failure_count as usize % candidates.len().max(1);
         candidates.rotate_left(first_index);
         candidates
     }
 
-    /// How long a batch may take before other repairers get its blobs.
+    /// How long a repairer may be silent before its batch is late.
     pub fn compute_stall_duration(&self) -> Duration {
         let mut durations = self.durations.clone();
         let median = *durations.select_nth_unstable(self.durations.len() / 2).1;

@@ -1,10 +1,13 @@
 //! Works through the missing blobs, fewest holders first, by asking repairers for them.
 //!
 //! The store's missing list is the durable queue, so a restart loses nothing. The sweep holds a
-//! bounded part of it in memory, and no repairer waits for another: a batch that stalls leaves the
-//! window, and its blobs go to other repairers.
+//! bounded part of it in memory, and no repairer waits for another: a late batch leaves the
+//! window, and `open_batches` decides when its blobs go to other repairers.
 
+use super::open_batches::{OpenBatch, OpenBatches, SILENCE_TIMEOUT};
+use super::peer_traffic::compute_transfer_timeout;
 use super::read_timeouts::MAX_TIMEOUT_FACTOR;
+use super::repairer::BATCH_BYTES;
 use super::repairer_selection::{RepairerSelection, list_candidates};
 use super::window::{MIN_BATCH_LENGTH, Window};
 use crate::peers::PeerError;
@@ -13,13 +16,13 @@ use certda_core::{BlobId, List, Refusal, Request, Response, Timestamp, Validator
 use certda_net::{CallError, JobClass};
 use certda_store::{MissingBlob, SpaceClass};
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::abortable;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 /// A newer blob's fragment is probably on its way from its app.
 const UPLOAD_GRACE_PERIOD: Duration = Duration::from_secs(2);
@@ -31,9 +34,10 @@ const MAX_QUEUED_BATCH_COUNT: usize = 8;
 /// With this many peers recovering, a validator fetches the certificates before most fragments. A
 /// decoded blob serves only those that have its certificate, and is decoded again for the others.
 const MIN_SHARING_PEER_COUNT: usize = 4;
-/// A batch then waits at its repairer for theirs, and takes this much longer before it counts as stalled.
+/// A batch then waits at its repairer for theirs, and takes this much longer before it counts as late.
 const SHARING_STALL_FACTOR: u32 = 3;
-const BATCH_TIMEOUT: Duration = Duration::from_secs(20);
+/// With the Merkle paths and the offers, a repairer sends at most this multiple of its fragments' bytes.
+const TRANSFER_OVERHEAD_FACTOR: u64 = 2;
 const MAX_FAILURE_COUNT: usize = 65_536;
 const MIN_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
@@ -42,8 +46,6 @@ const MAX_BACKOFF: Duration = Duration::from_secs(30);
 struct RepairerQueue {
     blob_ids: VecDeque<BlobId>,
     batch_count: usize,
-    /// A repairer gets no blobs while it has a stalled batch.
-    stalled_count: usize,
     /// It refused its latest batch because it lacks fragments itself.
     is_recovering: bool,
 }
@@ -56,6 +58,7 @@ struct Failure {
 struct Schedule {
     selection: RepairerSelection,
     window: Window,
+    batches: OpenBatches,
     queues: BTreeMap<ValidatorIndex, RepairerQueue>,
     /// The queued or requested blobs, with the timestamps that select their repairers.
     scheduled: BTreeMap<BlobId, Timestamp>,
@@ -95,21 +98,12 @@ impl Schedule {
     }
 }
 
-struct BatchResult<'a> {
-    repairer: ValidatorIndex,
-    blob_ids: Vec<BlobId>,
-    outcome: BatchOutcome<'a>,
-    started_at: Instant,
-}
-
-enum BatchOutcome<'a> {
+enum BatchOutcome {
     /// Other validators' requests brought all the fragments while the blobs were queued.
     Unneeded,
     /// Whether each blob of the attempted prefix is restored.
     Attempted(Vec<bool>),
     Failed(PeerError),
-    /// Holds the request, which is still in progress.
-    Stalled(BoxFuture<'a, BatchOutcome<'a>>),
 }
 
 impl Validator {
@@ -118,31 +112,31 @@ impl Validator {
         let mut schedule = Schedule {
             selection: RepairerSelection::new(thresholds, self.index),
             window: Window::new(MAX_BATCHES_PER_REPAIRER * thresholds.validator_count()),
+            batches: OpenBatches::new(thresholds, self.index, self.compute_max_transfer_bytes()),
             queues: BTreeMap::new(),
             scheduled: BTreeMap::new(),
             failures: BTreeMap::new(),
             expired_count: 0,
         };
-        let mut batches = FuturesUnordered::new();
-        let mut stalled_batches = FuturesUnordered::new();
+        let mut requests = FuturesUnordered::new();
         let (mut cursor, mut snapshot) = (None, None);
         let mut next_page_at = Instant::now();
         loop {
+            let needs_page =
+                schedule.batches.count_active_batches() == 0 || schedule.needs_more_blobs();
+            let mut is_sampled = false;
             tokio::select! {
                 biased;
-                Some(result) = batches.next() => {
-                    let BatchResult { repairer, started_at, .. } = result;
-                    if let Some(request) = self.finish_batch(&mut schedule, result) {
-                        stalled_batches.push(request.map(move |outcome| (repairer, started_at, outcome)));
+                Some((id, outcome)) = requests.next() => {
+                    if let Some(batch) = schedule.batches.remove_batch(id) {
+                        self.finish_batch(&mut schedule, batch, outcome);
                     }
                 }
-                Some((repairer, started_at, outcome)) = stalled_batches.next() => {
-                    schedule.queues.entry(repairer).or_default().stalled_count -= 1;
-                    if let BatchOutcome::Attempted(_) = outcome {
-                        schedule.selection.record_duration(repairer, started_at.elapsed());
-                    }
+                () = sleep_until(schedule.batches.next_sample_at), if !schedule.batches.is_empty() => {
+                    self.sample_batches(&mut schedule);
+                    is_sampled = true;
                 }
-                () = sleep_until(next_page_at), if batches.is_empty() || schedule.needs_more_blobs() => {
+                () = sleep_until(next_page_at), if needs_page => {
                     if cursor.is_none() {
                         snapshot = self.advance_restoration(snapshot).await.unwrap_or_else(|refusal| {
                             tracing::debug!(%refusal, "cannot check the missing blobs");
@@ -161,19 +155,70 @@ impl Validator {
                     next_page_at = Instant::now() + cursor.map_or(SWEEP_INTERVAL, |_| Duration::ZERO);
                 }
             }
-            let is_sharing = schedule.has_recovering_peers();
-            let is_deferring = is_sharing && self.is_importing_history();
+            let is_deferring = schedule.has_recovering_peers() && self.is_importing_history();
             let batch_length = match is_deferring {
                 true => MIN_BATCH_LENGTH,
                 false => schedule.window.get_batch_length(),
             };
-            while schedule.window.has_room(batches.len())
-                && (batches.is_empty() || !is_deferring)
+            let mut active_count = schedule.batches.count_active_batches();
+            while schedule.window.has_room(active_count)
+                && (active_count == 0 || !is_deferring)
                 && let Some((repairer, blob_ids)) = schedule.take_batch(batch_length)
             {
-                let factor = if is_sharing { SHARING_STALL_FACTOR } else { 1 };
-                let stall_duration = factor * schedule.selection.compute_stall_duration();
-                batches.push(self.run_batch(repairer, blob_ids, stall_duration));
+                let (request, handle) = abortable(self.request_batch(repairer, blob_ids.clone()));
+                let traffic = &self.repair.peer_traffic;
+                let id = (schedule.batches).insert_batch(repairer, blob_ids, handle, traffic);
+                let timeout = BatchOutcome::Failed(PeerError::Timeout(SILENCE_TIMEOUT));
+                requests.push(request.map(move |outcome| (id, outcome.unwrap_or(timeout))));
+                active_count += 1;
+            }
+            if is_sampled && schedule.window.has_room(active_count) {
+                self.release_late_blobs(&mut schedule);
+            }
+            // Several repairers may offer a blob while its first copy is in transit. With many peers
+            // recovering, they mostly ask the same one, and a declined offer costs another decoding.
+            let is_exclusive = schedule.batches.is_link_full() && !schedule.has_recovering_peers();
+            *self.repair.accepted_offers.lock() =
+                is_exclusive.then(|| schedule.batches.list_requested_blobs());
+        }
+    }
+
+    /// The most bytes that a correct repairer sends for its open batches.
+    fn compute_max_transfer_bytes(&self) -> u64 {
+        let blob_bytes = BATCH_BYTES as u64 + self.network.parameters().max_blob_bytes;
+        let fragment_bytes = self.network.codec().compute_fragment_length(blob_bytes);
+        TRANSFER_OVERHEAD_FACTOR * (MAX_BATCHES_PER_REPAIRER * fragment_bytes) as u64
+    }
+
+    /// Gives the queued blobs of the repairers that have become late to others.
+    fn sample_batches(&self, schedule: &mut Schedule) {
+        let mut max_silence = schedule.selection.compute_stall_duration();
+        if schedule.has_recovering_peers() {
+            max_silence *= SHARING_STALL_FACTOR;
+        }
+        for repairer in (schedule.batches).sample_progress(&self.repair.peer_traffic, max_silence) {
+            schedule.window.record_late_batch();
+            let queue = schedule.queues.entry(repairer).or_default();
+            let queued_ids = std::mem::take(&mut queue.blob_ids);
+            self.reassign_blobs(schedule, queued_ids);
+        }
+    }
+
+    fn release_late_blobs(&self, schedule: &mut Schedule) {
+        for (repairer, blob_ids) in schedule.batches.release_late_blobs() {
+            self.metrics.stalled_repairs.inc();
+            schedule.selection.suspend_repairer(repairer);
+            // Counted against the blobs too, or repairers could take turns stalling them.
+            for blob_id in blob_ids {
+                self.record_failure(schedule, blob_id);
+            }
+        }
+    }
+
+    fn reassign_blobs(&self, schedule: &mut Schedule, blob_ids: impl IntoIterator<Item = BlobId>) {
+        for blob_id in blob_ids {
+            if let Some(timestamp) = schedule.scheduled.remove(&blob_id) {
+                self.enqueue_blob(schedule, blob_id, timestamp);
             }
         }
     }
@@ -246,13 +291,13 @@ impl Validator {
             (vec![self.index], PAGE_LENGTH)
         } else {
             let mut candidates = list_candidates(self.network.thresholds(), timestamp);
-            candidates.retain(|candidate| {
-                (schedule.queues.get(candidate)).is_none_or(|queue| queue.stalled_count == 0)
-            });
+            candidates.retain(|candidate| !schedule.batches.is_repairer_late(*candidate));
             let failure_count = failure.map_or(0, |failure| failure.count);
-            let repairers = schedule
-                .selection
-                .order_candidates(candidates, failure_count);
+            let mut repairers = (schedule.selection).order_candidates(candidates, failure_count);
+            // An own attempt downloads `k` fragments, which would delay the peers' batches further.
+            if repairers.is_empty() && !schedule.batches.is_awaiting_peer() {
+                repairers.push(self.index);
+            }
             (
                 repairers,
                 MAX_QUEUED_BATCH_COUNT * schedule.window.get_batch_length(),
@@ -268,34 +313,7 @@ impl Validator {
         }
     }
 
-    async fn run_batch(
-        &self,
-        repairer: ValidatorIndex,
-        blob_ids: Vec<BlobId>,
-        stall_duration: Duration,
-    ) -> BatchResult<'_> {
-        let started_at = Instant::now();
-        let mut request = self.request_batch(repairer, blob_ids.clone()).boxed();
-        // This validator is the last resort, so nothing takes over from it.
-        let outcome = if repairer == self.index {
-            request.await
-        } else {
-            let outcome = timeout(stall_duration, &mut request).await;
-            outcome.unwrap_or(BatchOutcome::Stalled(request))
-        };
-        BatchResult {
-            repairer,
-            blob_ids,
-            outcome,
-            started_at,
-        }
-    }
-
-    async fn request_batch(
-        &self,
-        repairer: ValidatorIndex,
-        blob_ids: Vec<BlobId>,
-    ) -> BatchOutcome<'_> {
+    async fn request_batch(&self, repairer: ValidatorIndex, blob_ids: Vec<BlobId>) -> BatchOutcome {
         let attempt = async {
             let needs = self.find_needs(&blob_ids).await?;
             let needed_indexes: Vec<_> = (0..needs.len())
@@ -313,8 +331,10 @@ impl Validator {
                 ),
             };
             let batch_timeout = match repairer == self.index {
-                true => BATCH_TIMEOUT * MAX_TIMEOUT_FACTOR,
-                false => BATCH_TIMEOUT,
+                true => SILENCE_TIMEOUT * MAX_TIMEOUT_FACTOR,
+                false => {
+                    SILENCE_TIMEOUT + compute_transfer_timeout(self.compute_max_transfer_bytes())
+                }
             };
             let response = self.call_peer_within(batch_timeout, repairer, &request);
             let Response::Repaired { attempted_count } = response.await? else {
@@ -333,75 +353,66 @@ impl Validator {
         })
     }
 
-    /// Returns the request if it has stalled.
-    fn finish_batch<'a>(
-        &self,
-        schedule: &mut Schedule,
-        result: BatchResult<'a>,
-    ) -> Option<BoxFuture<'a, BatchOutcome<'a>>> {
-        let (repairer, duration) = (result.repairer, result.started_at.elapsed());
+    fn finish_batch(&self, schedule: &mut Schedule, batch: OpenBatch, outcome: BatchOutcome) {
+        let repairer = batch.repairer;
         schedule.window.record_totals(
             self.metrics.repaired_fragments.get(),
             self.metrics.repaired_bytes.get(),
             self.network.thresholds().data_fragment_count(),
         );
-        let is_recovering = matches!(
-            result.outcome,
+        let queue = schedule.queues.entry(repairer).or_default();
+        queue.batch_count -= 1;
+        queue.is_recovering = matches!(
+            outcome,
             BatchOutcome::Failed(PeerError::Call(CallError::Refused(Refusal::CatchingUp)))
         );
-        let (is_success, outcomes, stalled_request) = match result.outcome {
-            BatchOutcome::Unneeded => (true, vec![true; result.blob_ids.len()], None),
+        let (is_success, outcomes) = match outcome {
+            BatchOutcome::Unneeded => (true, vec![true; batch.blob_ids.len()]),
             BatchOutcome::Attempted(outcomes) => {
                 let restored_count = outcomes.iter().filter(|is_restored| **is_restored).count();
                 let is_success = 2 * restored_count > outcomes.len();
                 if is_success {
                     schedule.selection.record_success(repairer);
-                    schedule.selection.record_duration(repairer, duration);
-                    schedule.window.record_batch(repairer, duration);
+                    (schedule.selection).record_duration(repairer, batch.compute_response_time());
+                    // A larger window would not speed up a link that is full.
+                    if !batch.was_late && !batch.has_long_transfer() {
+                        (schedule.window).record_batch(repairer, batch.started_at.elapsed());
+                    }
                 }
-                (is_success, outcomes, None)
+                (is_success, outcomes)
             }
-            BatchOutcome::Failed(_) => (false, Vec::new(), None),
-            BatchOutcome::Stalled(request) => {
-                self.metrics.stalled_repairs.inc();
-                schedule.window.record_stall();
-                // Counted against the blobs too, or repairers could take turns stalling them.
-                (false, vec![false; result.blob_ids.len()], Some(request))
-            }
+            BatchOutcome::Failed(_) if batch.was_late => (false, vec![false; batch.blob_ids.len()]),
+            BatchOutcome::Failed(_) => (false, Vec::new()),
         };
-        let queue = schedule.queues.entry(repairer).or_default();
-        queue.batch_count -= 1;
-        queue.is_recovering = is_recovering;
-        queue.stalled_count += usize::from(stalled_request.is_some());
-
-        let (attempted, remaining) = result.blob_ids.split_at(outcomes.len());
-        let mut reassigned: Vec<_> = remaining.to_vec();
+        let attempted_count = outcomes.len().min(batch.blob_ids.len());
+        let mut remaining_ids = batch.blob_ids[attempted_count..].to_vec();
         if !is_success {
             schedule.selection.suspend_repairer(repairer);
-            reassigned.extend(queue.blob_ids.drain(..));
+            remaining_ids.extend(queue.blob_ids.drain(..));
         }
-        for blob_id in reassigned {
+        if is_success || repairer != self.index {
+            self.reassign_blobs(schedule, remaining_ids);
+        } else {
             // This validator is the last resort, so what it fails at waits for the next sweep.
-            if let Some(timestamp) = schedule.scheduled.remove(&blob_id)
-                && (is_success || repairer != self.index)
-            {
-                self.enqueue_blob(schedule, blob_id, timestamp);
+            for blob_id in remaining_ids {
+                schedule.scheduled.remove(&blob_id);
             }
         }
-        for (blob_id, is_restored) in attempted.iter().zip(outcomes) {
-            let timestamp = schedule.scheduled.remove(blob_id);
+        for (blob_id, is_restored) in batch.blob_ids.into_iter().zip(outcomes) {
             if is_restored {
-                schedule.failures.remove(blob_id);
+                schedule.scheduled.remove(&blob_id);
+                schedule.failures.remove(&blob_id);
             } else {
-                self.record_failure(schedule, *blob_id);
-                timestamp.inspect(|timestamp| self.record_failed_repair(*blob_id, *timestamp));
+                self.record_failure(schedule, blob_id);
             }
         }
-        stalled_request
     }
 
     /// Backs the blob off, so that blobs that cannot be repaired do not starve the others.
     fn record_failure(&self, schedule: &mut Schedule, blob_id: BlobId) {
+        if let Some(timestamp) = schedule.scheduled.remove(&blob_id) {
+            self.record_failed_repair(blob_id, timestamp);
+        }
         self.metrics.failed_repairs.inc();
         if schedule.failures.len() >= MAX_FAILURE_COUNT {
             schedule.failures.pop_first();

@@ -80,7 +80,7 @@ impl Window {
         self.resize(is_late);
     }
 
-    pub fn record_stall(&mut self) {
+    pub fn record_late_batch(&mut self) {
         self.resize(true);
     }
 
@@ -141,7 +141,7 @@ mod tests {
             (0..50).for_each(|_| window.record_batch(ValidatorIndex(0), Duration::ZERO));
             assert_eq!(window.get_batch_length(), expected_length);
         }
-        (0..200).for_each(|_| window.record_stall());
+        (0..200).for_each(|_| window.record_late_batch());
         assert_eq!(window.get_batch_length(), MIN_BATCH_LENGTH);
     }
 }

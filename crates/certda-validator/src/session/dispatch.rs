@@ -90,8 +90,7 @@ impl ValidatorSession {
                 timestamp,
             } => (validator.commit_amendment(self.get_peer().await?, *prepared, timestamp)).await,
             Request::GetNeeds { blob_ids } => {
-                self.get_peer().await?;
-                validator.answer_needs(blob_ids.0).await
+                (validator.answer_needs(self.get_peer().await?, blob_ids.0)).await
             }
             Request::StoreFragments { fragments } => {
                 self.get_peer().await?;

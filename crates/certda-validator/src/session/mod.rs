@@ -167,6 +167,9 @@ impl Session for ValidatorSession {
     }
 
     fn poll_eviction(&self, context: &mut Context<'_>, progress: ClientProgress) -> Poll<()> {
+        if let Some(peer) = self.connection.get_peer() {
+            (self.validator.repair.peer_traffic).record_bytes(peer, progress.moved_bytes);
+        }
         let eviction = self.connection.poll_eviction(context, progress);
         eviction.map(|()| {
             self.validator.metrics.evicted_connections.inc();

@@ -29,6 +29,7 @@ mod long_outages;
 mod lost_fragments;
 mod missed_messages;
 mod moved_validators;
+mod narrow_links;
 mod old_certificates;
 mod outage_charges;
 mod overload;

@@ -1,0 +1,202 @@
+//! The batches that a validator has requested, and which of them are late.
+//!
+//! A batch is late while its repairer has been silent for much longer than repairers usually are. The
+//! time in which it sends at its share of the link does not count. A late batch leaves the window, and
+//! keeps its blobs until the link has capacity for a second copy of them.
+
+use super::peer_traffic::{PeerTraffic, TrafficSampler};
+use certda_core::{BlobId, Thresholds, ValidatorIndex};
+use futures::future::AbortHandle;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tokio::time::Instant;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// A request ends when its repairer has been silent for this long.
+pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A batch whose fragments take this long to arrive shows that the link is full.
+const LONG_TRANSFER_DURATION: Duration = Duration::from_secs(1);
+/// Batches that share the link end together, so the sign must outlast the start of the next ones.
+const FULL_LINK_TTL: Duration = Duration::from_secs(3);
+
+pub(super) struct OpenBatch {
+    pub repairer: ValidatorIndex,
+    /// Empty once they are released to other repairers.
+    pub blob_ids: Vec<BlobId>,
+    pub started_at: Instant,
+    pub was_late: bool,
+    is_late: bool,
+    /// The first and the latest sample in which the repairer was sending.
+    transfer: Option<(Instant, Instant)>,
+    /// The repairer's count in `PeerTraffic` at the start.
+    initial_byte_count: u64,
+    request: AbortHandle,
+}
+
+impl OpenBatch {
+    /// The time until the repairer began to send, which does not depend on the requester's link.
+    pub fn compute_response_time(&self) -> Duration {
+        self.transfer.map_or_else(Instant::now, |(first, _)| first) - self.started_at
+    }
+
+    pub fn has_long_transfer(&self) -> bool {
+        (self.transfer).is_some_and(|(first, latest)| latest - first >= LONG_TRANSFER_DURATION)
+    }
+
+    fn is_released(&self) -> bool {
+        self.blob_ids.is_empty()
+    }
+}
+
+pub(super) struct OpenBatches {
+    batches: BTreeMap<u64, OpenBatch>,
+    next_id: u64,
+    own_index: ValidatorIndex,
+    max_faulty: usize,
+    /// Further bytes from a repairer cannot be those of its batches, and are no progress.
+    max_transfer_bytes: u64,
+    sampler: TrafficSampler,
+    pub next_sample_at: Instant,
+    late_repairers: BTreeSet<ValidatorIndex>,
+    /// The latest sample in which a long transfer continued.
+    link_full_at: Option<Instant>,
+}
+
+impl OpenBatches {
+    pub fn new(thresholds: Thresholds, own_index: ValidatorIndex, max_transfer_bytes: u64) -> Self {
+        Self {
+            batches: BTreeMap::new(),
+            next_id: 0,
+            own_index,
+            max_faulty: thresholds.max_faulty(),
+            max_transfer_bytes,
+            sampler: TrafficSampler::new(thresholds),
+            next_sample_at: Instant::now(),
+            late_repairers: BTreeSet::new(),
+            link_full_at: None,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    /// Returns the id for [`Self::remove_batch`].
+    pub fn insert_batch(
+        &mut self,
+        repairer: ValidatorIndex,
+        blob_ids: Vec<BlobId>,
+        request: AbortHandle,
+        traffic: &PeerTraffic,
+    ) -> u64 {
+        let batch = OpenBatch {
+            repairer,
+            blob_ids,
+            started_at: Instant::now(),
+            was_late: false,
+            is_late: false,
+            transfer: None,
+            initial_byte_count: traffic.get_byte_count(repairer),
+            request,
+        };
+        self.next_id += 1;
+        self.batches.insert(self.next_id, batch);
+        self.next_id
+    }
+
+    pub fn remove_batch(&mut self, id: u64) -> Option<OpenBatch> {
+        let batch = self.batches.remove(&id);
+        self.update_late_repairers();
+        batch
+    }
+
+    fn update_late_repairers(&mut self) {
+        let late = self.batches.values().filter(|batch| batch.is_late);
+        self.late_repairers = late.map(|batch| batch.repairer).collect();
+    }
+
+    pub fn is_repairer_late(&self, repairer: ValidatorIndex) -> bool {
+        self.late_repairers.contains(&repairer)
+    }
+
+    /// More than `f` late repairers include a correct one, so others would be no faster.
+    fn is_delay_shared(&self) -> bool {
+        self.late_repairers.len() > self.max_faulty
+    }
+
+    /// The batches that count against the window.
+    pub fn count_active_batches(&self) -> usize {
+        let is_active =
+            |batch: &&OpenBatch| !batch.is_late || (self.is_delay_shared() && !batch.is_released());
+        self.batches.values().filter(is_active).count()
+    }
+
+    pub fn is_link_full(&self) -> bool {
+        !self.is_empty()
+            && (self.link_full_at).is_some_and(|instant| instant.elapsed() < FULL_LINK_TTL)
+    }
+
+    /// Each blob that is not released, with its repairer.
+    pub fn list_requested_blobs(&self) -> BTreeSet<(ValidatorIndex, BlobId)> {
+        let list_blobs = |batch: &OpenBatch| {
+            Vec::from_iter(batch.blob_ids.iter().map(|id| (batch.repairer, *id)))
+        };
+        self.batches.values().flat_map(list_blobs).collect()
+    }
+
+    /// Whether a peer is still expected to deliver a batch.
+    pub fn is_awaiting_peer(&self) -> bool {
+        (self.batches.values())
+            .any(|batch| batch.repairer != self.own_index && !batch.is_released())
+    }
+
+    /// Marks as late the batches whose repairers have been silent for `max_silence`, and ends the
+    /// requests past `SILENCE_TIMEOUT`. Returns the repairer of each batch that is late for the first time.
+    pub fn sample_progress(
+        &mut self,
+        traffic: &PeerTraffic,
+        max_silence: Duration,
+    ) -> Vec<ValidatorIndex> {
+        let (senders, now) = (self.sampler.sample_senders(traffic), Instant::now());
+        self.next_sample_at = now + SAMPLE_INTERVAL;
+        let mut newly_late = Vec::new();
+        // This validator is the last resort, so nothing takes over from it.
+        for batch in (self.batches.values_mut()).filter(|batch| batch.repairer != self.own_index) {
+            let byte_count = traffic.get_byte_count(batch.repairer) - batch.initial_byte_count;
+            if senders.contains(&batch.repairer)
+                && (1..=self.max_transfer_bytes).contains(&byte_count)
+            {
+                batch.transfer = Some((batch.transfer.map_or(now, |(first, _)| first), now));
+                if batch.has_long_transfer() {
+                    self.link_full_at = Some(now);
+                }
+            }
+            let silence = now
+                - batch
+                    .transfer
+                    .map_or(batch.started_at, |(_, latest)| latest);
+            if silence >= SILENCE_TIMEOUT {
+                batch.request.abort();
+            }
+            batch.is_late = silence >= max_silence;
+            if batch.is_late && !std::mem::replace(&mut batch.was_late, true) {
+                newly_late.push(batch.repairer);
+            }
+        }
+        self.update_late_repairers();
+        newly_late
+    }
+
+    /// Takes the blobs of the late batches, with their repairers, unless a second request for them would
+    /// only wait in the same queue.
+    pub fn release_late_blobs(&mut self) -> Vec<(ValidatorIndex, Vec<BlobId>)> {
+        let fills_link = |batch: &OpenBatch| !batch.is_late && batch.has_long_transfer();
+        if self.is_delay_shared() || self.batches.values().any(fills_link) {
+            return Vec::new();
+        }
+        (self.batches.values_mut())
+            .filter(|batch| batch.is_late && !batch.is_released())
+            .map(|batch| (batch.repairer, std::mem::take(&mut batch.blob_ids)))
+            .collect()
+    }
+}

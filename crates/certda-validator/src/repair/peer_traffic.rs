@@ -1,0 +1,109 @@
+//! Which peers are sending to this validator at their share of its link.
+//!
+//! A large fragment takes long on a narrow link, and its batch shows no result meanwhile. The bytes on
+//! the repairer's connection tell such a batch from one that the repairer withholds.
+
+use certda_core::{Thresholds, ValidatorIndex, to_milliseconds};
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// In bytes a second. It is the share of each of 76 connections on a link of 10 Mbit/s.
+const MIN_SENDER_RATE: u64 = 16 << 10;
+/// A sender must reach its share of the link's rate, divided by this.
+const SHARE_DIVISOR: u64 = 5;
+
+/// The time that the slowest sender needs for `byte_count` bytes.
+pub(super) fn compute_transfer_timeout(byte_count: u64) -> Duration {
+    Duration::from_millis(byte_count.saturating_mul(1000) / MIN_SENDER_RATE)
+}
+
+/// The bytes moved on the connections that each peer has opened, by validator index.
+pub(crate) struct PeerTraffic(Vec<AtomicU64>);
+
+impl PeerTraffic {
+    pub fn new(thresholds: Thresholds) -> Self {
+        let counters = thresholds.validator_indexes().map(|_| AtomicU64::new(0));
+        Self(counters.collect())
+    }
+
+    pub fn record_bytes(&self, peer: ValidatorIndex, byte_count: u64) {
+        if let Some(counter) = self.0.get(peer.to_usize()) {
+            counter.fetch_add(byte_count, Ordering::Relaxed);
+        }
+    }
+
+    pub fn get_byte_count(&self, peer: ValidatorIndex) -> u64 {
+        (self.0.get(peer.to_usize())).map_or(0, |counter| counter.load(Ordering::Relaxed))
+    }
+}
+
+pub(super) struct TrafficSampler {
+    thresholds: Thresholds,
+    byte_counts: Vec<u64>,
+    sampled_at: Instant,
+    /// The highest total rate since more than `f` peers last sent at once, in bytes a second.
+    link_rate: u64,
+}
+
+impl TrafficSampler {
+    pub fn new(thresholds: Thresholds) -> Self {
+        Self {
+            thresholds,
+            byte_counts: vec![0; thresholds.validator_count()],
+            sampled_at: Instant::now(),
+            link_rate: 0,
+        }
+    }
+
+    /// Returns the peers that have sent at their share of the link since the previous call.
+    pub fn sample_senders(&mut self, traffic: &PeerTraffic) -> BTreeSet<ValidatorIndex> {
+        let previous_at = std::mem::replace(&mut self.sampled_at, Instant::now());
+        let elapsed_ms = to_milliseconds(self.sampled_at - previous_at).max(1);
+        let mut rates = Vec::new();
+        for (peer, previous) in (self.thresholds.validator_indexes()).zip(&mut self.byte_counts) {
+            let byte_count = traffic.get_byte_count(peer);
+            let rate = (byte_count - std::mem::replace(previous, byte_count)) * 1000 / elapsed_ms;
+            rates.extend((rate >= MIN_SENDER_RATE).then_some((peer, rate)));
+        }
+        let total_rate = rates.iter().map(|(_, rate)| rate).sum();
+        // One of more than `f` senders is correct, so their total is what the link carries now.
+        self.link_rate = match rates.len() > self.thresholds.max_faulty() {
+            true => total_rate,
+            false => total_rate.max(self.link_rate),
+        };
+        let min_rate = self.link_rate / (SHARE_DIVISOR * rates.len().max(1) as u64);
+        let senders = rates.into_iter().filter(|(_, rate)| *rate >= min_rate);
+        senders.map(|(peer, _)| peer).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_more_than_f_senders_lower_the_measured_rate() {
+        let thresholds = Thresholds::new(7).unwrap();
+        let (traffic, mut sampler) = (
+            PeerTraffic::new(thresholds),
+            TrafficSampler::new(thresholds),
+        );
+        for (rates_kb, expected_count) in [
+            ([1000, 1000, 0], 2),
+            ([1000, 1000, 100], 2),
+            ([100, 100, 0], 0),
+            ([100, 100, 100], 3),
+            ([100, 0, 0], 1),
+            ([10, 10, 10], 0),
+        ] {
+            for (peer, rate_kb) in thresholds.validator_indexes().zip(rates_kb) {
+                traffic.record_bytes(peer, 1000 * rate_kb);
+            }
+            tokio::time::advance(Duration::from_secs(1)).await;
+            let senders = sampler.sample_senders(&traffic);
+            assert_eq!(senders.len(), expected_count, "{rates_kb:?}");
+        }
+    }
+}
