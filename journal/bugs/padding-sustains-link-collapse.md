@@ -8,7 +8,7 @@ BBR's window, outside the writer's congestion window. The losses made connection
 
 **Fix.** The padding is removed. Sending it only on a link's first connection was rejected: many apps that start together would still send nine fragments' worth to every validator.
 
-**Cost,** from the [earlier measurements](../tcp-idle-restart.md#the-remaining-009-round-trips): a fragment on a distant link is paced over 0.09 round trips instead of 0.045, which is 9 ms at 200 ms.
-The first fragment on a connection takes a second round trip.
+**Cost.** BBR paces a fragment over a longer time. Ten apps posted fragments of 15 KB to four separate validators, over a round trip of 200 ms with an MTU of 1,500 bytes.
+In three runs each, in turn, the median write took 426 ms, against 414 to 415 with padding. An app's first write took 442 ms, against 416.
 
 **Test.** `a_new_connection_to_a_distant_validator_carries_only_its_requests`, in a network namespace. The independent test's script passes too.
