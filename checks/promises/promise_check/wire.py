@@ -15,7 +15,7 @@ from .records import Call, CallLog, get_time_ms
 
 # The payload's length, the request id, the flags, the class, the app index and the epoch.
 REQUEST_HEADER = struct.Struct("<IQBBHI")
-RESPONSE_HEADER = struct.Struct("<IQ")
+RESPONSE_HEADER = struct.Struct("<IQH")
 READ_CLASS = 3
 HEARTBEAT_REQUEST_ID = 2**64 - 1
 # The message's tag, and a list of one item: `GetFragments` and `Fragments` both have tag 3.
@@ -117,7 +117,7 @@ class FragmentClient:
             process.stdin.flush()
             while len(payloads) < len(blob_ids):
                 header = process.stdout.read(RESPONSE_HEADER.size)
-                length, request_id = RESPONSE_HEADER.unpack(header)
+                length, request_id, _ = RESPONSE_HEADER.unpack(header)
                 payload = process.stdout.read(min(length, MAX_RESPONSE_BYTES))
                 if request_id != HEARTBEAT_REQUEST_ID:
                     payloads[request_id] = payload

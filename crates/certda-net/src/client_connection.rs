@@ -19,6 +19,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
+use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 /// Bounds the headers and TLS records that one wake-up handles.
@@ -61,10 +62,15 @@ impl PendingCall {
     }
 
     pub fn finish_call(self, payload: Result<Cow<[u8]>, CallError>) {
+        self.finish_with_queue_time(payload, Duration::ZERO);
+    }
+
+    fn finish_with_queue_time(self, payload: Result<Cow<[u8]>, CallError>, queue_time: Duration) {
         match self {
             Self::Future { sender, .. } => drop(sender.send(payload.map(Cow::into_owned))),
             Self::Shared(sender) => {
-                sender.send_reply(payload.and_then(|payload| check_response(decode(&payload))));
+                let result = payload.and_then(|payload| check_response(decode(&payload)));
+                sender.send_reply(result, queue_time);
             }
         }
     }
@@ -172,13 +178,14 @@ impl ClientConnection {
                     self.check_header(header.request_id, header.payload_bytes as usize, calls)?;
                 }
                 Some(FrameEvent::Payload(header, payload)) => {
+                    let queue_time = Duration::from_millis(header.queue_time_ms.into());
                     if self.refused_authentications.is_empty()
                         && let Some(call) = calls.remove(&header.request_id)
                     {
-                        call.finish_call(Ok(payload));
+                        call.finish_with_queue_time(Ok(payload), queue_time);
                     } else {
                         let payload = payload.into_owned();
-                        self.deliver_payload(header.request_id, payload, calls, queue)?;
+                        self.deliver_payload(header.request_id, payload, queue_time, calls, queue)?;
                     }
                 }
                 None => {}
@@ -238,6 +245,7 @@ impl ClientConnection {
         &mut self,
         request_id: u64,
         payload: Vec<u8>,
+        queue_time: Duration,
         calls: &mut PendingCalls,
         queue: &mut SendQueue,
     ) -> Result<(), CallError> {
@@ -257,7 +265,7 @@ impl ClientConnection {
             self.refused_calls.insert(request_id, key);
         } else if let Some(call) = calls.remove(&request_id) {
             let cause = refusal.and_then(|refusal| self.explain_frame_limit(request_id, &refusal));
-            call.finish_call(cause.map_or(Ok(payload.into()), Err));
+            call.finish_with_queue_time(cause.map_or(Ok(payload.into()), Err), queue_time);
         }
         Ok(())
     }

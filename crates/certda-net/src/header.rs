@@ -3,6 +3,7 @@
 use crate::FrameHeader;
 use borsh::{BorshDeserialize, BorshSerialize};
 use certda_core::{AppId, ProposalBody, Request};
+use std::time::Duration;
 
 /// What a request is for. A validator learns it before it reads the payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -124,6 +125,8 @@ impl FrameHeader for RequestHeader {
 pub struct ResponseHeader {
     pub payload_bytes: u32,
     pub request_id: u64,
+    /// How long the request and its response have waited for the validator's CPU. It saturates.
+    pub queue_time_ms: u16,
 }
 
 impl ResponseHeader {
@@ -132,12 +135,20 @@ impl ResponseHeader {
         Self {
             payload_bytes: 0,
             request_id,
+            queue_time_ms: 0,
         }
+    }
+
+    /// Sets `queue_time_ms` in `frame`, which starts with an encoded header.
+    pub(crate) fn overwrite_queue_time(frame: &mut [u8], queue_time: Duration) {
+        const QUEUE_TIME_OFFSET: usize = 12;
+        let queue_time_ms = u16::try_from(queue_time.as_millis()).unwrap_or(u16::MAX);
+        frame[QUEUE_TIME_OFFSET..Self::BYTES].copy_from_slice(&queue_time_ms.to_le_bytes());
     }
 }
 
 impl FrameHeader for ResponseHeader {
-    const BYTES: usize = 12;
+    const BYTES: usize = 14;
 
     fn payload_bytes(&self) -> usize {
         self.payload_bytes as usize

@@ -41,6 +41,7 @@ mod system_environment;
 mod thread_pool;
 mod tls;
 mod transport;
+mod wake_timer;
 mod window_warmer;
 
 pub use amendment_fetch::fetch_amendments;

@@ -11,6 +11,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 use tokio::time::Instant;
 
 /// A request without a fragment, and its encoding.
@@ -80,6 +81,8 @@ pub struct ReplyTag {
 pub struct Reply {
     pub tag: ReplyTag,
     pub received_at: Instant,
+    /// How long the request has waited for the validator's CPU, as that reports it.
+    pub queue_time: Duration,
     /// Never `Ok(Response::Refused(_))`.
     pub result: Result<Response, CallError>,
 }
@@ -112,9 +115,9 @@ pub(crate) struct ReplySender {
 }
 
 impl ReplySender {
-    pub fn send_reply(self, result: Result<Response, CallError>) {
+    pub fn send_reply(self, result: Result<Response, CallError>, queue_time: Duration) {
         let (is_error, mut inbox) = (result.is_err(), self.inbox.lock());
-        let reply = create_reply(self.tag, result);
+        let reply = create_reply(self.tag, result, queue_time);
         if let Some(broadcast) = &mut inbox.broadcast {
             broadcast.record_reply(reply.received_at);
         }
@@ -128,10 +131,11 @@ impl ReplySender {
     }
 }
 
-fn create_reply(tag: ReplyTag, result: Result<Response, CallError>) -> Reply {
+fn create_reply(tag: ReplyTag, result: Result<Response, CallError>, queue_time: Duration) -> Reply {
     Reply {
         tag,
         received_at: Instant::now(),
+        queue_time,
         result,
     }
 }
@@ -155,7 +159,18 @@ impl Replies {
         tag: ReplyTag,
         call: impl Future<Output = Result<Response, CallError>> + Send + 'static,
     ) {
-        (self.future_calls).push(call.map(move |result| create_reply(tag, result)).boxed());
+        self.add_future_with_queue_time(tag, call, Duration::ZERO);
+    }
+
+    /// For a transport that models its validators' queues.
+    pub fn add_future_with_queue_time(
+        &mut self,
+        tag: ReplyTag,
+        call: impl Future<Output = Result<Response, CallError>> + Send + 'static,
+        queue_time: Duration,
+    ) {
+        let reply = call.map(move |result| create_reply(tag, result, queue_time));
+        self.future_calls.push(reply.boxed());
     }
 
     /// Lets replies wait for a few milliseconds to share a wake-up, until `slack_count` more have
@@ -182,7 +197,7 @@ impl Replies {
             Ok(request_id) => self.link_calls.push(Some((link.clone(), request_id))),
             Err(error) => {
                 self.link_calls.push(None);
-                let reply = create_reply(tag, Err(error));
+                let reply = create_reply(tag, Err(error), Duration::ZERO);
                 self.inbox.lock().replies.push((index, reply));
             }
         }

@@ -5,6 +5,7 @@ use certda_core::{AppId, Refusal, Response};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::task::Waker;
+use std::time::Duration;
 use tokio::sync::oneshot;
 
 /// Answers one request. If it is dropped unused, the response is [`Refusal::ShuttingDown`].
@@ -26,6 +27,8 @@ pub(crate) struct Origin {
     /// Whether the response counts only if the epoch is still that of `header`.
     pub is_bound_to_epoch: bool,
     pub permit: Option<Permit>,
+    /// That of the poll which has read the request.
+    pub queue_time: Duration,
 }
 
 impl Responder {

@@ -9,6 +9,7 @@ use crate::epoch_check::ConnectionEpoch;
 use crate::header_check::AppTable;
 use crate::heartbeat::HeartbeatSender;
 use crate::responder::{FinishedRequest, Origin, Outbox};
+use crate::wake_timer::WakeTimer;
 use crate::{
     ClientProgress, FrameDecoder, FrameEvent, Permit, RequestHeader, ResponseHeader, ServerLimits,
     Session, check_request_epoch, classify_request, encode_frame, is_bound_to_epoch, poll_once,
@@ -85,6 +86,8 @@ pub(crate) struct ServerConnection {
     write_progress: Progress,
     timer: Option<Pin<Box<Sleep>>>,
     heartbeat_sender: HeartbeatSender,
+    /// How long the task has waited in the run queue before the current poll.
+    queue_time: Duration,
 }
 
 impl ServerConnection {
@@ -113,11 +116,19 @@ impl ServerConnection {
             read_progress: Progress::default(),
             write_progress: Progress::default(),
             timer: None,
+            queue_time: Duration::ZERO,
         }
     }
 
+    /// The future must stay on the task that polls it first.
     pub async fn serve(mut self: Box<Self>) -> io::Result<()> {
-        let result = poll_fn(|context| self.poll_connection(context)).await;
+        let timer = poll_fn(|context| Poll::Ready(WakeTimer::new(context.waker().clone()))).await;
+        let waker = Waker::from(timer.clone());
+        let result = poll_fn(|_| {
+            self.queue_time = timer.take_queue_time();
+            self.poll_connection(&mut Context::from_waker(&waker))
+        })
+        .await;
         let mut requests = std::mem::take(&mut self.waiting_requests);
         if result.is_ok() {
             return Box::pin(self.close_gracefully()).await;
@@ -310,6 +321,7 @@ impl ServerConnection {
             authenticated_app,
             is_bound_to_epoch: request.as_ref().is_ok_and(is_bound_to_epoch),
             permit,
+            queue_time: self.queue_time,
         });
         self.unanswered_count += 1;
         let session = self.session.clone();
@@ -345,6 +357,8 @@ impl ServerConnection {
                     let header = ResponseHeader::new(origin.header.request_id);
                     frame = encode_frame(header, &Response::Refused(refusal));
                 }
+                let queue_time = origin.queue_time + self.queue_time;
+                ResponseHeader::overwrite_queue_time(&mut frame, queue_time);
                 self.responses.push_frame(frame, origin.permit);
             }
         }

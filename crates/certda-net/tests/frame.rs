@@ -16,8 +16,12 @@ fn encoding_is_pinned() {
     let request = [&prefix[..], &[1, 4, 5, 6, 9, 10, 0, 0], &[7, 8]].concat();
     assert_eq!(encode_frame(header, &[7_u8, 8]), request);
     assert_eq!(request.len(), RequestHeader::BYTES + 2);
-    let response = [&prefix[..], &[7, 8]].concat();
-    assert_eq!(encode_frame(ResponseHeader::new(259), &[7_u8, 8]), response);
+    let response = [&prefix[..], &[4, 1], &[7, 8]].concat();
+    let header = ResponseHeader {
+        queue_time_ms: 260,
+        ..ResponseHeader::new(259)
+    };
+    assert_eq!(encode_frame(header, &[7_u8, 8]), response);
     assert_eq!(response.len(), ResponseHeader::BYTES + 2);
 }
 

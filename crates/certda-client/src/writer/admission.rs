@@ -1,12 +1,13 @@
-//! When one app's write may start: within its quota, and within the client's congestion window.
+//! When one app's write may start: within its quota, after its pause, and within the client's congestion window.
 //! A write that cannot finish in time is refused before it is encoded or sent.
 //!
 //! See journal/writer-window.md.
 
-use super::congestion_window::{CongestionWindow, WindowPermit, WriteRequest};
+use super::congestion_window::{CongestionWindow, WindowPermit, WriteRequest, is_steady_latency};
 use super::context::Context;
 use super::error::WriteError;
-use super::path_probe::{BLOCK_ROUND_TRIP_COUNT, ProbeSchedule, wait_for_short_queue};
+use super::pacing::Pacer;
+use super::path_probe::measure_probe;
 use certda_core::{AppId, LOCK_WINDOW, Quota};
 use certda_net::{RateLimiter, sleep_unless_zero};
 use parking_lot::Mutex;
@@ -14,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// The share of the quota that an idle app saves. It is less than the validators allow, since
 /// writes do not arrive there evenly.
@@ -26,6 +27,16 @@ const MAX_RUNNING_COUNT: usize = LOCK_WINDOW as usize / 2;
 /// A write is overdue after twice the recent latency, and this. The window reacts only once that
 /// write has ended, so its app starts no upload until then.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(250);
+/// Replaces `OVERDUE_MARGIN` before an upload of `LARGE_UPLOAD_BYTES` or more. The first uploads of
+/// many clients would otherwise fill a shared link for longer than the timeout.
+const LARGE_OVERDUE_MARGIN: Duration = Duration::from_millis(50);
+const LARGE_UPLOAD_BYTES: u64 = 32 << 10;
+/// Two uploads in a row that take over the timeout divided by this may have queued on the path.
+const STANDING_QUEUE_DIVISOR: u32 = 8;
+/// A probe waits for up to the timeout divided by this, so that not all apps find the same queue empty.
+const PROBE_JITTER_DIVISOR: u32 = 128;
+/// In two calls, or in one while a validator is down.
+const BLOCK_ROUND_TRIP_COUNT: u32 = 3;
 
 /// The write's sequence, and its index in the order of arrival.
 type ReservationKey = (Option<u64>, u64);
@@ -37,8 +48,7 @@ pub(super) struct Admission {
     /// Orders the waiting uploads.
     queue: tokio::sync::Mutex<()>,
     permit_released: Notify,
-    /// `None` while uploads need no probe.
-    pub probe_schedule: Mutex<Option<ProbeSchedule>>,
+    pacer: Mutex<Pacer>,
 }
 
 struct AdmissionState {
@@ -51,8 +61,8 @@ struct AdmissionState {
     reservation_count: u64,
     /// When each write in flight started, in ascending order.
     start_times: VecDeque<Instant>,
-    /// When the latest upload started that more than `f` validators answered in time.
-    answered_upload_at: Option<Instant>,
+    /// When a call last missed its start deadline because of the pause.
+    shed_at: Option<Instant>,
 }
 
 /// A write that has not started.
@@ -72,9 +82,12 @@ pub(super) struct Permit {
     admission: Arc<Admission>,
     started_at: Instant,
     window_permit: Option<WindowPermit>,
-    /// The call's timeout, for an upload whose latency may be a queue.
+    /// The call's timeout, if the write is an upload.
     upload_timeout: Option<Duration>,
+    /// That of the write before, unless a smaller window could have helped this one.
     previous_latency: Option<Duration>,
+    /// See `Exchange::get_queue_time`.
+    pub queue_time: Duration,
 }
 
 impl AdmissionState {
@@ -108,11 +121,9 @@ impl AdmissionState {
         (self.bytes.charge(upload_bytes, now)).max(self.requests.charge(1, now))
     }
 
-    fn is_at_limit(&self, latency: Duration, is_probing: bool) -> bool {
-        // A probe would take the app's own upload for a queue.
-        self.start_times.len() >= if is_probing { 1 } else { MAX_RUNNING_COUNT }
-            || (self.start_times.front())
-                .is_some_and(|time| time.elapsed() > 2 * latency + OVERDUE_MARGIN)
+    fn is_at_limit(&self, overdue_age: Duration, is_paced: bool) -> bool {
+        self.start_times.len() >= if is_paced { 1 } else { MAX_RUNNING_COUNT }
+            || (self.start_times.front()).is_some_and(|time| time.elapsed() > overdue_age)
     }
 
     fn create_quota_error(&self) -> WriteError {
@@ -134,7 +145,7 @@ impl Admission {
             waiting_bytes: 0,
             reservation_count: 0,
             start_times: VecDeque::new(),
-            answered_upload_at: None,
+            shed_at: None,
         });
         Arc::new(Self {
             app_id,
@@ -142,18 +153,12 @@ impl Admission {
             state,
             queue: tokio::sync::Mutex::default(),
             permit_released: Notify::new(),
-            probe_schedule: Mutex::default(),
+            pacer: Mutex::default(),
         })
     }
 
     pub fn is_quota_exhausted(&self) -> bool {
         !self.state.lock().get_quota_delay().is_zero()
-    }
-
-    /// Such answers show that a slow quorum is no queue on the app's own link.
-    pub fn record_timely_answers(&self, upload_started_at: Instant) {
-        let time = &mut self.state.lock().answered_upload_at;
-        *time = (*time).max(Some(upload_started_at));
     }
 
     pub fn set_quota(&self, quota: Quota) {
@@ -197,15 +202,13 @@ impl Reservation {
         let (admission, Some(upload_bytes)) = (&self.admission, self.upload_bytes) else {
             return self.wait_until_start_deadline(self.start_state()).await?;
         };
-        let _queue_guard = self.wait_until_start_deadline(self.wait_for_turn()).await?;
-        wait_for_short_queue(context, self.deadline, self.timeout).await?;
+        let turn = self.wait_for_turn(context);
+        let _queue_guard = self.wait_until_start_deadline(turn).await?;
+        self.wait_for_pause_end(context).await?;
         let mut permit = self
             .wait_until_start_deadline(self.wait_for_window())
             .await?;
-        // A probe is more recent than the window's estimate.
-        if admission.probe_schedule.lock().is_none() {
-            self.check_remaining_time()?;
-        }
+        self.check_remaining_time()?;
         admission.state.lock().charge_write(upload_bytes);
         permit.upload_timeout = Some(self.timeout);
         Ok(permit)
@@ -220,9 +223,19 @@ impl Reservation {
             if !state.get_quota_delay().is_zero() {
                 return state.create_quota_error();
             }
-            let cause = "the congestion window is full of writes that await a quorum".to_owned();
-            WriteError::Overloaded { cause }
+            drop(state);
+            self.create_window_error("the congestion window is full of writes that await a quorum")
         })
+    }
+
+    /// For a call that has waited for earlier writes.
+    pub fn create_window_error(&self, cause: &str) -> WriteError {
+        match self.admission.window.is_in_outage(self.timeout) {
+            true => WriteError::UNSENT_IN_OUTAGE,
+            false => WriteError::Overloaded {
+                cause: cause.to_owned(),
+            },
+        }
     }
 
     async fn start_state(&self) -> Result<Permit, WriteError> {
@@ -239,16 +252,22 @@ impl Reservation {
     }
 
     /// Returns the guard that keeps later uploads waiting.
-    async fn wait_for_turn(&self) -> tokio::sync::MutexGuard<'_, ()> {
+    async fn wait_for_turn(&self, context: &Context) -> tokio::sync::MutexGuard<'_, ()> {
         let admission = &self.admission;
+        let margin = match self.upload_bytes >= Some(LARGE_UPLOAD_BYTES) {
+            true => LARGE_OVERDUE_MARGIN,
+            false => OVERDUE_MARGIN,
+        };
         let queue_guard = admission.queue.lock().await;
         loop {
-            let latency = admission.window.get_latency().mean;
-            let is_probing = admission.probe_schedule.lock().is_some();
+            // Before the first write, only the takeover has measured the path.
+            let latency = (admission.window.get_latency().mean)
+                .max(context.observations.lock().quorum_latency);
+            let is_paced = admission.pacer.lock().is_active();
             let (is_at_limit, delay) = {
                 let state = admission.state.lock();
                 (
-                    state.is_at_limit(latency, is_probing),
+                    state.is_at_limit(2 * latency + margin, is_paced),
                     state.get_quota_delay(),
                 )
             };
@@ -258,6 +277,49 @@ impl Reservation {
                 return queue_guard;
             } else {
                 tokio::time::sleep(delay).await;
+            }
+        }
+    }
+
+    /// Refuses an upload whose start would be too late, but only on a recent measurement.
+    async fn wait_for_pause_end(&self, context: &Arc<Context>) -> Result<(), WriteError> {
+        let (pacer, arrived_at) = (&self.admission.pacer, self.deadline - self.timeout);
+        loop {
+            let (schedule, now) = (pacer.lock().get_schedule(), Instant::now());
+            // Once a backlog loses calls, only its newer ones start, which have the time to finish.
+            let is_shedding = self.admission.state.lock().shed_at > Some(arrived_at);
+            let start_deadline = self.start_deadline - self.timeout / 4 * u32::from(is_shedding);
+            if !schedule.pause.is_zero() && schedule.start_at.max(now) > start_deadline {
+                if is_shedding || schedule.measured_at + self.timeout / 4 > arrived_at {
+                    if !is_shedding {
+                        self.admission.state.lock().shed_at = Some(now);
+                    }
+                    let cause = format!(
+                        "the validators or the path to them have a queue, so the app pauses for \
+                         {:.1?} between its uploads",
+                        schedule.pause
+                    );
+                    return Err(WriteError::Overloaded { cause });
+                }
+                // An app that sends nothing gets no report.
+                sleep_until(start_deadline).await;
+                let (latency, queue_time) = measure_probe(context, self.deadline).await?;
+                pacer
+                    .lock()
+                    .record_early_probe(latency, queue_time, self.timeout);
+            } else if now < schedule.start_at {
+                sleep_until(schedule.start_at).await;
+            } else if !schedule.needs_probe {
+                return Ok(());
+            } else if now > self.start_deadline {
+                return Err(
+                    self.create_window_error("the app's earlier calls have waited for probes")
+                );
+            } else {
+                let [random, ..] = context.client.environment.generate_seed();
+                sleep(self.timeout / PROBE_JITTER_DIVISOR / 256 * random.into()).await;
+                let (latency, queue_time) = measure_probe(context, self.deadline).await?;
+                (pacer.lock()).record_probe(latency, queue_time, self.timeout);
             }
         }
     }
@@ -278,14 +340,14 @@ impl Reservation {
             admission,
             started_at,
             previous_latency: window_permit.get_previous_latency_if_alone(),
+            queue_time: Duration::ZERO,
             window_permit: Some(window_permit),
             upload_timeout: None,
         }
     }
 
     /// Under overload every call has waited, and without a margin each would barely fit.
-    /// An app's only write passes if it has hardly waited or follows a spike, or an outdated latency
-    /// would never be measured again, and would refuse the whole backlog of a pause.
+    /// An app's only write passes if it has hardly waited, or an outdated latency would never be measured again.
     fn check_remaining_time(&self) -> Result<(), WriteError> {
         let remaining_time = self.deadline.saturating_duration_since(Instant::now());
         let running_count = self.admission.state.lock().start_times.len();
@@ -293,11 +355,16 @@ impl Reservation {
         let round_trip_count =
             BLOCK_ROUND_TRIP_COUNT + u32::from(running_count > MAX_RUNNING_COUNT / 2);
         let latency = self.admission.window.get_latency();
+        // A pause shortens the queue sooner than the window's estimate follows.
+        let paced_time = {
+            let pacer = self.admission.pacer.lock();
+            pacer.is_active().then(|| pacer.get_round_trip_time())
+        };
         let block_duration = round_trip_count
             * match remaining_time >= self.timeout / 10 * 9 {
-                is_new if running_count == 1 && (is_new || latency.is_spike) => Duration::ZERO,
-                true => latency.mean,
-                false => latency.compute_upper_bound(),
+                true if running_count == 1 => Duration::ZERO,
+                true => paced_time.unwrap_or(latency.mean),
+                false => paced_time.unwrap_or(latency.compute_upper_bound()),
             };
         if block_duration <= remaining_time {
             return Ok(());
@@ -323,29 +390,28 @@ impl Permit {
         if let Some(permit) = self.window_permit.take() {
             permit.record_quorum();
         }
-        if self.admission.window.get_latency().deviation.is_zero() {
-            self.upload_timeout = None;
-        }
+    }
+
+    fn is_slow(&self, timeout: Duration) -> bool {
+        let latency = self.started_at.elapsed();
+        self.previous_latency.is_some_and(|previous| {
+            !is_steady_latency(latency, previous)
+                && (latency > timeout / BLOCK_ROUND_TRIP_COUNT
+                    || previous.min(latency) > timeout / STANDING_QUEUE_DIVISOR)
+        })
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
         if let Some(timeout) = self.upload_timeout {
-            let latency = self.started_at.elapsed();
-            let has_timely_answers =
-                self.admission.state.lock().answered_upload_at >= Some(self.started_at);
-            match &mut *self.admission.probe_schedule.lock() {
-                Some(schedule) => schedule.record_upload(latency, timeout),
-                none => {
-                    *none = ProbeSchedule::from_slow_upload(
-                        latency,
-                        self.previous_latency,
-                        has_timely_answers,
-                        timeout,
-                    )
-                }
-            }
+            let is_slow = self.is_slow(timeout);
+            (self.admission.pacer.lock()).record_upload(
+                self.started_at,
+                self.queue_time,
+                is_slow,
+                timeout,
+            );
         }
         let start_times = &mut self.admission.state.lock().start_times;
         if let Ok(index) = start_times.binary_search(&self.started_at) {

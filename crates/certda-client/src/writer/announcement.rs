@@ -6,6 +6,7 @@ use super::ballot::create_blob_proposal;
 use super::context::Context;
 use super::error::Interruption;
 use super::exchange::{Exchange, Fragments};
+use super::pacing::IDLE_QUEUE_TIME;
 use certda_core::{
     Certificate, EncodedBlob, Intent, IntentKind, Request, StateHeader, Timestamp, Verified,
     WriterRound,
@@ -109,7 +110,7 @@ impl Announcement {
         self,
         context: &Arc<Context>,
         blob: EncodedBlob,
-        permit: Permit,
+        mut permit: Permit,
     ) -> Result<(), Interruption> {
         let fast_quorum = context.get_fast_quorum();
         let create_request = move |context: &Context, timestamp| {
@@ -131,9 +132,13 @@ impl Announcement {
         }
         upload.collect_acceptances(quorum).await?;
         upload.set_slack(0);
+        let queue_time = upload.get_queue_time();
+        permit.queue_time = queue_time;
         permit.record_quorum();
         upload.limit_retries();
         let (timestamp, latency) = (upload.timestamp(), upload.get_elapsed());
+        let allowance = upload.compute_queue_allowance();
+        let is_reported = queue_time > IDLE_QUEUE_TIME;
         let (wait, is_waiting) = {
             let (collector, observations) = (upload.collector(), context.observations.lock());
             let mut expected = collector.list_unanswered();
@@ -141,8 +146,8 @@ impl Announcement {
             let is_possible = collector.accepted_count() + expected.len() >= fast_quorum;
             let policy = &observations.fast_quorum_wait;
             (
-                policy.compute_wait(latency),
-                is_possible && policy.is_enabled(),
+                policy.compute_wait(latency).max(allowance),
+                is_possible && (policy.is_enabled() || is_reported),
             )
         };
         let confirm_later = async {

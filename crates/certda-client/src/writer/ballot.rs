@@ -4,6 +4,7 @@
 //! equal signers with one pairing, so the submitted one waits for all responsive validators. See
 //! journal/certificate-submission.md.
 
+use super::admission::Permit;
 use super::context::Context;
 use super::error::{Interruption, WriteError};
 use super::exchange::{Exchange, Fragments};
@@ -68,6 +69,7 @@ pub(super) async fn certify_blob(
     context: &Arc<Context>,
     blob: EncodedBlob,
     create_fragments: fn(EncodedBlob) -> Fragments,
+    permit: &mut Permit,
     deadline: Instant,
 ) -> Result<Verified<Certificate>, WriteError> {
     let (app_id, blob_id) = (context.app_id, blob.blob_id());
@@ -82,7 +84,9 @@ pub(super) async fn certify_blob(
         },
     );
     let mut ballot = Ballot::new(exchange, Subject::Blob { app_id, blob_id });
-    let Ok(Ok(certificate)) = timeout_at(deadline, ballot.collect_certificate()).await else {
+    let result = timeout_at(deadline, ballot.collect_certificate()).await;
+    permit.queue_time = ballot.exchange.get_queue_time();
+    let Ok(Ok(certificate)) = result else {
         return Err(ballot.exchange.collector().create_error());
     };
     ballot.start_submission(&certificate);
@@ -266,7 +270,8 @@ impl Ballot {
             (context.submissions).submit_if_scheduled(fullest.as_deref().unwrap_or(&certificate));
         };
         let now = Instant::now();
-        let grace_deadline = now + compute_grace_period(self.exchange.get_elapsed());
+        let allowance = self.exchange.compute_queue_allowance();
+        let grace_deadline = now + compute_grace_period(self.exchange.get_elapsed()) + allowance;
         let is_state = certificate.subject.state_header().is_some();
         if is_state {
             let silent_validators = context.observations.lock().silent_validators.clone();
@@ -282,7 +287,7 @@ impl Ballot {
             .await;
         drop(self);
         if !is_state {
-            let _ = timeout_at(now + BACKGROUND_TIMEOUT, flush_requested).await;
+            let _ = timeout_at(now + BACKGROUND_TIMEOUT + allowance, flush_requested).await;
             if context.submissions.is_blob_scheduled(&certificate) {
                 submit_fullest().await;
             }

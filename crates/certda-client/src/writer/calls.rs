@@ -93,13 +93,18 @@ pub(super) struct Gap {
     pub retry_deadline: Option<Instant>,
     /// A post of `sequence` is being received.
     pub is_announced: bool,
+    /// The client's writes get no quorum.
+    pub is_in_outage: bool,
 }
 
 /// In their order of arrival.
 #[derive(Default)]
 pub(super) struct Calls(pub VecDeque<Call>);
 
-fn create_predecessor_error(sequence: u64) -> WriteError {
+fn create_predecessor_error(sequence: u64, is_outage: bool) -> WriteError {
+    if is_outage {
+        return WriteError::UNSENT_IN_OUTAGE;
+    }
     let cause = format!("the post of sequence {sequence} is delayed or awaits its retry");
     WriteError::Overloaded { cause }
 }
@@ -166,16 +171,23 @@ impl Calls {
             // They were sent in an earlier round too, and no timeout has passed.
             self.fail_calls(error, |call| call.is_sent && call.sequence > sequence);
         }
-        self.refuse_later_calls(sequence.filter(|_| error.is_retryable()));
+        let is_outage = matches!(
+            error,
+            WriteError::NoQuorum {
+                is_overloaded: false,
+                ..
+            } | WriteError::Timeout { .. }
+        );
+        self.refuse_later_calls(sequence.filter(|_| error.is_retryable()), is_outage);
     }
 
     /// Ends the calls that wait for `failed_sequence`, so that their retries arrive together. If each
     /// failed in its turn, the chain would advance only at the rate of their first arrivals.
-    pub fn refuse_later_calls(&mut self, failed_sequence: Option<u64>) {
+    pub fn refuse_later_calls(&mut self, failed_sequence: Option<u64>, is_outage: bool) {
         if let Some(sequence) = failed_sequence
             && self.0.iter().all(|call| call.sequence != failed_sequence)
         {
-            let error = create_predecessor_error(sequence);
+            let error = create_predecessor_error(sequence, is_outage);
             self.fail_calls(&error, |call| call.sequence > failed_sequence);
         }
     }
@@ -231,7 +243,7 @@ impl Calls {
                             next_sequence: gap.sequence,
                         }
                     }
-                    Some((gap, _)) => create_predecessor_error(gap.sequence),
+                    Some((gap, _)) => create_predecessor_error(gap.sequence, gap.is_in_outage),
                     None => {
                         let sequence = call.sequence.filter(|own| *own >= end_sequence);
                         timed_out_sequence = sequence.into_iter().chain(timed_out_sequence).min();
@@ -240,7 +252,7 @@ impl Calls {
                 },
             ))
         });
-        self.refuse_later_calls(timed_out_sequence);
+        self.refuse_later_calls(timed_out_sequence, true);
         // Nothing signals the end of an announcement.
         let recheck_at = (gap.filter(|gap| gap.is_announced)).map(|_| now + GAP_TIMEOUT);
         self.0

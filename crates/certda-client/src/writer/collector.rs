@@ -259,6 +259,10 @@ impl QuorumCollector {
             predecessor: true,
         };
         let (mut is_attachment_request, mut delay) = (false, request.backoff);
+        // Small requests find out when the link works again, and whether the fragment had arrived.
+        if let CallError::Unreachable { .. } = error {
+            next.fragment = false;
+        }
         if let CallError::Refused(refusal) = &error {
             match refusal {
                 Refusal::MissingFragment { .. } => {

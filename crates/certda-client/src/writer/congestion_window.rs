@@ -24,7 +24,8 @@ const QUEUEING_TARGET: Duration = Duration::from_millis(500);
 const TIMEOUT_DIVISOR: u32 = 5;
 /// A latency within this fraction of the last one before its write is no such queue, and doubles that cap.
 const STEADY_LATENCY_DIVISOR: u32 = 64;
-/// A latency above this multiple of the last one before its write may be a pause that has ended.
+/// A latency above this multiple of the last one before its write may be an outage that has ended,
+/// so it does not enter the estimate. The next write shows whether it lasts.
 const SPIKE_FACTOR: u32 = 8;
 /// One round trip raises the window to at most this multiple of the bytes in flight.
 const MAX_GAIN: f64 = 4.0;
@@ -57,8 +58,6 @@ pub(super) struct LatencyEstimate {
     /// Only upward.
     pub deviation: Duration,
     last: Duration,
-    /// Only a further write can show whether the last latency lasts.
-    pub is_spike: bool,
 }
 
 pub(super) fn is_steady_latency(latency: Duration, previous_latency: Duration) -> bool {
@@ -77,7 +76,6 @@ impl LatencyEstimate {
         } else {
             (self.mean * 7 + latency) / 8
         };
-        self.last = latency;
     }
 
     pub fn compute_upper_bound(self) -> Duration {
@@ -96,6 +94,8 @@ struct WindowState {
     base_latency: Option<Duration>,
     latency: LatencyEstimate,
     overloaded_at: Option<Instant>,
+    /// Since then, writes have been in flight or have timed out, and none has got a quorum.
+    awaiting_since: Option<Instant>,
     /// The bytes in flight of each app that has any.
     apps: BTreeMap<AppId, u64>,
     waiters: BTreeMap<WaiterKey, Waiter>,
@@ -129,6 +129,7 @@ impl Default for WindowState {
             base_latency: None,
             latency: LatencyEstimate::default(),
             overloaded_at: None,
+            awaiting_since: None,
             apps: BTreeMap::new(),
             waiters: BTreeMap::new(),
             arrival_count: 0,
@@ -152,6 +153,10 @@ impl WindowState {
             || (app_bytes.is_none() && app_count <= MIN_ACTIVE_APP_COUNT)
     }
 
+    fn is_in_outage(&self, timeout: Duration) -> bool {
+        (self.awaiting_since).is_some_and(|time| time.elapsed() >= timeout / 2)
+    }
+
     /// The first that has room or was cancelled.
     fn take_next_waiter(&mut self) -> Option<Waiter> {
         let (&key, _) = (self.waiters.iter().take(MAX_SCANNED_WAITER_COUNT))
@@ -168,10 +173,11 @@ impl WindowState {
             if base_latency.is_none() && latency > QUEUEING_TARGET {
                 self.window_bytes = self.window_bytes.min(write.in_flight_bytes);
             }
-            self.latency
-                .record_sample(latency, base_latency.is_none(), is_steady);
-            self.latency.is_spike = !write.previous_latency.is_zero()
-                && latency > SPIKE_FACTOR * write.previous_latency;
+            let previous_latency = write.previous_latency;
+            if previous_latency.is_zero() || latency <= SPIKE_FACTOR * previous_latency {
+                (self.latency).record_sample(latency, base_latency.is_none(), is_steady);
+            }
+            self.latency.last = latency;
             self.base_latency = Some(base_latency.map_or(latency, |base| base.min(latency)));
         }
         let base_latency = self.base_latency.unwrap_or_default();
@@ -208,6 +214,11 @@ impl CongestionWindow {
         self.0.lock().latency
     }
 
+    /// Whether the writes have got no quorum for half of `timeout`.
+    pub(super) fn is_in_outage(&self, timeout: Duration) -> bool {
+        self.0.lock().is_in_outage(timeout)
+    }
+
     /// Waits for the write's turn. Cancel safe.
     pub(super) async fn acquire_permit(&self, request: WriteRequest) -> WindowPermit {
         let receiver = {
@@ -238,6 +249,7 @@ impl CongestionWindow {
         let cost = request.compute_cost();
         *state.apps.entry(request.app_id).or_default() += cost;
         state.in_flight_bytes += cost;
+        state.awaiting_since.get_or_insert_with(Instant::now);
         WindowPermit {
             window: self.clone(),
             request,
@@ -283,6 +295,10 @@ impl Drop for WindowPermit {
         state.update_window(self);
         let cost = self.request.compute_cost();
         state.in_flight_bytes -= cost;
+        let is_empty = state.in_flight_bytes == 0;
+        if self.has_quorum || (is_empty && !state.is_in_outage(self.request.timeout)) {
+            state.awaiting_since = (!is_empty).then(Instant::now);
+        }
         if let Entry::Occupied(mut app_bytes) = state.apps.entry(self.request.app_id) {
             *app_bytes.get_mut() -= cost;
             if *app_bytes.get() == 0 {

@@ -45,6 +45,8 @@ pub(super) struct Context {
     pub inherited_headers: Mutex<BTreeMap<u64, StateHeader>>,
     pub admission: Arc<Admission>,
     pub observations: Mutex<Observations>,
+    /// To the first slow quorum, without any queue. `None` if the transport cannot measure it.
+    pub round_trip_time: OnceLock<Option<Duration>>,
     pub mark_times: Mutex<MarkTimes>,
     pub clock_offset: Mutex<ClockOffset>,
     pub submissions: Submissions,
@@ -76,6 +78,7 @@ impl Context {
             admission: Admission::new(key.get_app_id(), quota, client.congestion_window.clone()),
             inherited_headers: Mutex::default(),
             observations: Mutex::default(),
+            round_trip_time: OnceLock::new(),
             mark_times: Mutex::default(),
             clock_offset: Mutex::default(),
             submissions: Submissions::new(client.clone()),

@@ -232,6 +232,11 @@ impl Driver {
             view_index: self.view_index,
             retry_deadline: self.expected_posts.get_retry_deadline(sequence),
             is_announced: self.expected_posts.is_announced(sequence),
+            is_in_outage: self
+                .context
+                .client
+                .congestion_window
+                .is_in_outage(self.context.client.timeout),
         })
     }
 
@@ -464,7 +469,7 @@ impl Driver {
             (self.calls).fail_calls(error, |call| {
                 call.is_sent && call.sequence == Some(*sequence)
             });
-            self.calls.refuse_later_calls(Some(*sequence));
+            self.calls.refuse_later_calls(Some(*sequence), false);
         }
         self.previous_wait = matches!(interruption, Interruption::Outdated)
             .then(|| create_timeout_error(&self.context, &self.chain))

@@ -8,6 +8,7 @@ use certda_core::{
 
 /// The `reason_code` of a header that validators refuse because of another one at its sequence.
 pub(super) const CONTENDED_REASON_CODE: &str = "locked";
+const UNSENT_STAGE: &str = "a quorum for earlier writes, so this one was not sent";
 
 /// Why a request ended without its quorum.
 pub(super) enum Interruption {
@@ -215,6 +216,11 @@ pub enum WriteError {
 }
 
 impl WriteError {
+    /// For a call that has waited for earlier writes, none of which got a quorum.
+    pub(super) const UNSENT_IN_OUTAGE: Self = Self::Timeout {
+        stage: UNSENT_STAGE,
+    };
+
     /// For the error of a header that validators may have.
     pub(super) fn mark_pending(mut self) -> Self {
         if let Self::Refused { is_pending, .. } = &mut self {
@@ -226,7 +232,10 @@ impl WriteError {
     /// For the error of a call whose block validators have received.
     pub(super) fn mark_sent(self) -> Self {
         match self {
-            Self::Overloaded { .. } => Self::Timeout {
+            Self::Overloaded { .. }
+            | Self::Timeout {
+                stage: UNSENT_STAGE,
+            } => Self::Timeout {
                 stage: "a turn to send the block again, whose outcome is unknown",
             },
             error => error.mark_pending(),

@@ -10,7 +10,7 @@ use super::collector::{FIRST_BACKOFF, FIRST_RESPONSE_TIMEOUT, MAX_BACKOFF, Quoru
 use super::context::Context;
 use super::error::{Interruption, WriteError};
 use super::observations::compute_grace_period;
-use super::path_probe::BLOCK_ROUND_TRIP_COUNT;
+use super::pacing::IDLE_QUEUE_TIME;
 use super::retrieval::read_blob;
 use certda_core::{
     Certificate, EncodedBlob, Network, Refusal, Request, Response, StateHeader, Timestamp,
@@ -19,6 +19,7 @@ use certda_core::{
 use certda_net::{CallError, JobClass, Replies, Reply, SharedRequest};
 use futures::future::{BoxFuture, Fuse, FusedFuture, FutureExt, OptionFuture};
 use parking_lot::{Mutex, MutexGuard};
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -32,6 +33,11 @@ const MAX_UNINTERRUPTED_FRAGMENT_BYTES: usize = 64 << 10;
 /// one does. So the error of a call that times out counts them.
 const BATCHING_PERIOD: Duration = Duration::from_secs(2);
 const BATCHING_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A report has two passes through a validator's run queue, and the commit between them takes two more.
+const QUEUE_TIME_FACTOR: u32 = 2;
+/// A certificate must reach the validators before they start to complete it.
+const MAX_QUEUE_ALLOWANCE: Duration = Duration::from_millis(1500);
 
 type CreateRequest = Box<dyn Fn(&Context, Timestamp) -> Request + Send>;
 type Pending<T> = Fuse<BoxFuture<'static, T>>;
@@ -86,6 +92,8 @@ pub(super) struct Exchange {
     clock_report_timeout: Duration,
     /// How long an attempt lasts after a refusal that only a later one can overcome.
     outdated_timeout: Duration,
+    /// The last that each validator has reported, by its index.
+    queue_times: Vec<Duration>,
 }
 
 impl Attempt {
@@ -149,6 +157,7 @@ impl Exchange {
             clock_sample: None,
             clock_report_timeout: FIRST_BACKOFF,
             outdated_timeout: FIRST_RESPONSE_TIMEOUT,
+            queue_times: vec![Duration::ZERO; context.thresholds().validator_count()],
         }
     }
 
@@ -195,6 +204,45 @@ impl Exchange {
     /// Since the start of the attempt.
     pub fn get_elapsed(&self) -> Duration {
         self.attempt.started_at.elapsed()
+    }
+
+    /// How long the attempt has queued in the validators, by the highest report that more than `f` have
+    /// reached. At a quorum, one correct validator has reported at least that, and one at most that.
+    pub fn get_queue_time(&self) -> Duration {
+        let index = self.context.thresholds().max_faulty();
+        let mut queue_times = self.queue_times.clone();
+        let reported = *(queue_times.select_nth_unstable_by_key(index, |time| Reverse(*time))).1;
+        self.get_elapsed().min(QUEUE_TIME_FACTOR * reported)
+    }
+
+    /// To the most distant validator that has answered. Nearer ones may be silent.
+    pub fn find_min_round_trip_time(&self) -> Option<Duration> {
+        let unanswered = self.collector().list_unanswered();
+        (self.context.thresholds().validator_indexes())
+            .filter(|validator| unanswered.binary_search(validator).is_err())
+            .filter_map(|validator| {
+                (self.context.client.transport).get_min_round_trip_time(validator)
+            })
+            .max()
+    }
+
+    /// At the quorum, how much longer than usual the other answers are awaited. Queues differ, and
+    /// without those answers each validator has more to do: a confirmation, or a pairing of its own.
+    pub fn compute_queue_allowance(&self) -> Duration {
+        let (context, latency) = (&self.context, self.get_elapsed());
+        if latency <= IDLE_QUEUE_TIME {
+            return Duration::ZERO;
+        }
+        // It takes a system call for each validator.
+        let round_trip_time = context
+            .round_trip_time
+            .get_or_init(|| self.find_min_round_trip_time());
+        let queueing = match round_trip_time {
+            Some(time) => latency.saturating_sub(*time / 8 * 9),
+            None => self.get_queue_time(),
+        };
+        let max_allowance = MAX_QUEUE_ALLOWANCE.min(context.client.timeout / 8);
+        max_allowance.min(2 * queueing) * u32::from(queueing > IDLE_QUEUE_TIME)
     }
 
     fn get_blob(&self) -> Option<&EncodedBlob> {
@@ -356,9 +404,11 @@ impl Exchange {
         for Reply {
             tag,
             received_at,
+            queue_time,
             result,
         } in replies
         {
+            self.queue_times[tag.validator.to_usize()] = queue_time;
             match result {
                 Ok(_) if received_at > self.attempt.expires_at => {}
                 // A wrong response counts too, since a liar could as well accept and then forget.
@@ -389,13 +439,6 @@ impl Exchange {
                     has_error = true;
                 }
             }
-        }
-        if matches!(self.fragments, Fragments::Upload(_))
-            && self.attempt.index == 0
-            && self.get_elapsed() <= context.client.timeout / BLOCK_ROUND_TRIP_COUNT
-            && collector.lock().list_unanswered().len() < context.thresholds().quorum()
-        {
-            (context.admission).record_timely_answers(self.attempt.started_at);
         }
         if has_error && self.attempt.ends_at.is_some() {
             if self.collector().find_permanent_refusal().is_some() {

@@ -29,6 +29,7 @@ mod history;
 mod legacy_log;
 mod mark_times;
 mod observations;
+mod pacing;
 mod path_probe;
 mod precondition;
 mod preparation;
@@ -215,7 +216,7 @@ impl Writer {
         context.start_grant_refresh();
         let (deadline, size) = (context.compute_deadline(), context.check_blob_size(&bytes)?);
         let reservation = (context.admission).reserve_write(Some(size), None, deadline)?;
-        let permit = reservation.acquire_permit(context).await?;
+        let mut permit = reservation.acquire_permit(context).await?;
         drop(reservation);
         let blob = context.encode_blob(bytes).await?;
         // Validators pause a connection for refused fragments, and other apps may share it.
@@ -223,7 +224,8 @@ impl Writer {
             true => Fragments::OnRequest,
             false => Fragments::Upload,
         };
-        let result = ballot::certify_blob(context, blob, create_fragments, deadline).await;
+        let result =
+            ballot::certify_blob(context, blob, create_fragments, &mut permit, deadline).await;
         if matches!(
             result,
             Ok(_) | Err(WriteError::Revoked | WriteError::KeyReplaced)

@@ -88,8 +88,8 @@ impl Preparation {
             (self.window_permits).acquire_many_owned(u32::try_from(count).unwrap_or(u32::MAX));
         let Ok(Ok(_window_permit)) = timeout_at(reservation.start_deadline, window_permit).await
         else {
-            let cause = "the window is full of earlier states that await a quorum".to_owned();
-            return Err(WriteError::Overloaded { cause });
+            let cause = "the window is full of earlier states that await a quorum";
+            return Err(reservation.create_window_error(cause));
         };
         let permit = reservation.acquire_permit(context).await?;
         let blob_id = source.get_blob_id().await?;

@@ -48,9 +48,9 @@ pub(super) async fn restore_blob(
     }
     let reservation =
         (context.admission).reserve_write(Some(blob.header().size), None, deadline)?;
-    let _permit = reservation.acquire_permit(context).await?;
+    let mut permit = reservation.acquire_permit(context).await?;
     drop(reservation);
-    let result = certify_blob(context, blob, Fragments::OnRequest, deadline).await;
+    let result = certify_blob(context, blob, Fragments::OnRequest, &mut permit, deadline).await;
     result.map(drop).map_err(WriteError::mark_pending)
 }
 

@@ -5,7 +5,7 @@ use assert_matches::assert_matches;
 use bytes::Bytes;
 use certda_client::{APP_GRANT_FILE, APP_KEY_FILE, Client, WriteError, Writer, write_grant_file};
 use certda_core::*;
-use certda_net::{CallError, Environment, JobClass, Transport};
+use certda_net::{CallError, Environment, JobClass, Replies, ReplyTag, SharedRequest, Transport};
 use futures::future::{BoxFuture, FutureExt, join_all, pending};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub const ALL: Range<usize> = 0..7;
 pub const ROUND_TRIP: Duration = Duration::from_millis(4);
@@ -31,6 +31,8 @@ pub const MAX_BLOB_BYTES: usize = 1 << 20;
 const UPLINK_BYTE_DURATION: Duration = Duration::from_nanos(400);
 pub const ROOT: StateRoot = StateRoot([9; 32]);
 
+/// When the CPU of each validator becomes idle.
+pub type CpuQueues = Arc<Mutex<[Instant; 7]>>;
 pub type WriteResult = Result<Verified<Certificate>, WriteError>;
 
 /// How long `synchronize` waits before it takes its turn.
@@ -43,6 +45,8 @@ pub struct Cluster {
     seed_count: AtomicUsize,
     /// When a link that all requests cross becomes idle. Clusters may share it.
     pub uplink_busy_until: Mutex<Option<Arc<Mutex<Instant>>>>,
+    /// With the time of one request. Clusters may share these queues, and validators report them.
+    pub cpus: Mutex<Option<(CpuQueues, Duration)>>,
     validators: Mutex<Vec<Validator>>,
     /// The connections of the writers that have not been killed.
     connections: Mutex<Vec<Arc<Connection>>>,
@@ -90,6 +94,7 @@ impl Cluster {
             download_duration: Duration::ZERO,
             service_duration: Duration::ZERO,
             busy_until: Instant::now(),
+            false_queue_time: None,
             clock_skew_ms: 0,
             app_state: AppState::default(),
             marked_at: None,
@@ -118,6 +123,7 @@ impl Cluster {
             validators: Mutex::new(validators),
             seed_count: AtomicUsize::new(usize::from(app_index) << 32),
             uplink_busy_until: Mutex::default(),
+            cpus: Mutex::default(),
             connections: Mutex::default(),
             started_at: Instant::now(),
         })
@@ -423,6 +429,26 @@ impl Transport for Connection {
             return sleep(delay).map(|()| result).boxed();
         }
         pending().boxed()
+    }
+
+    fn send(
+        &self,
+        tag: ReplyTag,
+        request: &SharedRequest,
+        fragment: Option<Fragment>,
+        replies: &mut Replies,
+    ) {
+        let (index, now) = (tag.validator.to_usize(), Instant::now());
+        let call = self.call(tag.validator, &request.attach_fragment(fragment));
+        let Some((busy_until, service_duration)) = &*self.cluster.cpus.lock() else {
+            return replies.add_future(tag, call);
+        };
+        let busy_until = &mut busy_until.lock()[index];
+        *busy_until = now.max(*busy_until) + *service_duration;
+        let (wait, queue_time) = (sleep_until(*busy_until), *busy_until - now);
+        // A real report has half of the waits.
+        let report = (self.cluster.get_validator(index).false_queue_time).unwrap_or(queue_time / 2);
+        replies.add_future_with_queue_time(tag, wait.then(|()| call), report);
     }
 
     fn notify(&self, index: ValidatorIndex, request: &Request) {

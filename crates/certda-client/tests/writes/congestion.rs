@@ -264,15 +264,11 @@ async fn apps_test_for_an_idle_path_long_before_their_backoff_ends() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a backoff outlasts the overload")]
-async fn known_issue_separate_clients_resume_within_two_timeouts_after_an_overload() {
+async fn separate_clients_resume_within_two_timeouts_after_an_overload() {
     let writers = start_clients_after_overload().await;
     let results = offer_separate_load(&writers, 150, BLOCKS_PER_SECOND / 2).await;
     let failed_count = results.iter().filter(|result| result.is_err()).count();
-    assert!(
-        failed_count == 0,
-        "known issue: a backoff outlasts the overload: {failed_count} writes failed"
-    );
+    assert_eq!(failed_count, 0);
 }
 
 #[tokio::test(start_paused = true)]

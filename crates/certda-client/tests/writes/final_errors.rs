@@ -185,8 +185,8 @@ async fn a_call_whose_block_a_takeover_has_taken_is_not_overloaded() {
     };
     let (_, (second, third), ()) =
         futures::join!(post_at_sequence(&writer, 1), later_posts, start_outage);
-    assert_matches!(second, Err(WriteError::Timeout { .. }));
-    assert_matches!(third, Err(WriteError::Overloaded { .. }));
+    assert_matches!(second, Err(WriteError::Timeout { stage }) if stage.contains("unknown"));
+    assert_matches!(third, Err(WriteError::Timeout { stage }) if stage.contains("not sent"));
 }
 
 #[tokio::test(start_paused = true)]

@@ -19,6 +19,7 @@ mod lost_blobs;
 mod memory;
 mod overload;
 mod preconditions;
+mod queue_reports;
 mod restoration;
 mod retries;
 mod retry_histories;

@@ -448,12 +448,11 @@ async fn apps_on_a_saturated_uplink_certify_blocks_from_their_start() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the first windows fill a saturated uplink")]
-async fn known_issue_separate_clients_on_a_saturated_uplink_certify_blocks_from_their_start() {
+async fn separate_clients_on_a_saturated_uplink_certify_blocks_from_their_start() {
     let block_counts = measure_shared_uplink_goodput(5, false).await;
     assert!(
         block_counts.iter().all(|count| *count >= 30),
-        "known issue: the first windows fill a saturated uplink: {block_counts:?}"
+        "{block_counts:?}"
     );
 }
 

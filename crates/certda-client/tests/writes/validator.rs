@@ -40,6 +40,8 @@ pub struct Validator {
     /// Of each proposal and intent, which wait in one queue.
     pub service_duration: Duration,
     pub busy_until: Instant,
+    /// Replaces the true queue time in its responses.
+    pub false_queue_time: Option<Duration>,
     pub clock_skew_ms: i64,
     pub app_state: AppState,
     /// When it accepted the mark in `app_state`. A restart clears it.

@@ -92,7 +92,7 @@ async fn other_protocol_version_is_named() {
 #[tokio::test]
 async fn oversized_empty_and_malformed_responses_are_invalid() {
     let results = [
-        answer_call(|request_id| encode(&(u32::MAX, request_id))).await,
+        answer_call(|request_id| encode(&(u32::MAX, request_id, 0_u16))).await,
         answer_call(|request_id| encode_frame(ResponseHeader::new(request_id), &())).await,
         answer_call(|request_id| encode_frame(ResponseHeader::new(request_id), &255_u8)).await,
     ];

@@ -355,3 +355,23 @@ async fn abandoned_calls_count_against_a_bounded_pool_until_they_are_answered() 
     assert!(calls.await.iter().all(Result::is_ok));
     assert_eq!(fixture.service.held_count.load(SeqCst), 14);
 }
+
+/// The server shares the test's one thread, which a task blocks between the wake-up of the
+/// connection and its poll.
+#[tokio::test]
+async fn a_response_reports_how_long_its_connection_has_waited_for_the_cpu() {
+    const BUSY_TIME: Duration = Duration::from_millis(200);
+    let fixture = Fixture::start();
+    let pool = fixture.create_pool();
+    let tag = ReplyTag {
+        validator: VALIDATOR,
+        attempt: 0,
+    };
+    let mut replies = Replies::default();
+    pool.send(tag, &SharedRequest::new(HELD_REQUEST), None, &mut replies);
+    pool.call(VALIDATOR, &PLAIN_REQUEST).await.unwrap();
+    fixture.service.response_gate.add_permits(1);
+    std::thread::sleep(BUSY_TIME);
+    let replies = std::future::poll_fn(|context| replies.poll_replies(context, 1)).await;
+    assert!(replies[0].queue_time >= BUSY_TIME, "{replies:?}");
+}

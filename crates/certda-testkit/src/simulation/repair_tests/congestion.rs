@@ -87,8 +87,7 @@ async fn peers_add_little_traffic_while_separate_clients_overload_a_lossy_link()
 
 /// 5 of 7 validators are cut off for 4 s, on a link that is half used. The backlog delays each app's probe.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the probe refuses the backlog of a short outage")]
-async fn known_issue_the_backlog_of_a_short_outage_is_certified_within_the_timeout() {
+async fn the_backlog_of_a_short_outage_is_certified_within_the_timeout() {
     let app_count = 30;
     let world = start_network_with_parameters(7, &[], Parameters::default()).await;
     sleep(45 * SECOND).await;
@@ -103,11 +102,5 @@ async fn known_issue_the_backlog_of_a_short_outage_is_certified_within_the_timeo
     };
     let (errors, ()) = futures::join!(offer_blocks(&world, &writers, 20), cause_outage);
     finish_test(&world);
-    let is_refusal = |error: &&WriteError| error.to_string().contains("congested");
-    let refusal_count = errors.iter().filter(is_refusal).count();
-    assert!(
-        refusal_count == 0,
-        "known issue: the probe refuses the backlog of a short outage: {refusal_count} writes"
-    );
     assert!(errors.is_empty(), "{errors:?}");
 }
