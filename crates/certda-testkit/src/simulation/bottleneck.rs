@@ -13,6 +13,8 @@ pub(super) struct Bottleneck {
     bytes_per_second: u32,
     max_queueing_delay: Duration,
     busy_until: Mutex<Instant>,
+    /// On a host's link, the connections take turns with this many bytes each.
+    pub turn_bytes: usize,
 }
 
 impl Bottleneck {
@@ -22,6 +24,7 @@ impl Bottleneck {
             bytes_per_second,
             max_queueing_delay,
             busy_until: Mutex::new(Instant::now()),
+            turn_bytes: usize::MAX,
         }
     }
 

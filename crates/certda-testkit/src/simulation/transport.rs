@@ -15,7 +15,7 @@ use certda_net::{
     is_bound_to_epoch,
 };
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr};
@@ -26,8 +26,6 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 
 const MAX_QUEUED_FRAMES: usize = 8192;
-/// Connections take turns on a host's link with one TLS record each.
-const RECORD_BYTES: usize = 16 << 10;
 
 struct Frame {
     /// `None` for a one-way request.
@@ -61,6 +59,8 @@ struct Connection {
     requests: mpsc::Sender<Frame>,
     next_request_id: u64,
     calls: BTreeMap<u64, oneshot::Sender<Response>>,
+    /// The bytes of responses that have crossed a host's link.
+    link_bytes: Arc<AtomicU64>,
 }
 
 /// Closes the client's end when its task ends, which a kill of the process also causes.
@@ -83,7 +83,7 @@ fn create_frame(process: &Process, request_id: Option<u64>, payload: Vec<u8>) ->
 }
 
 /// The next frame from `source` to `process`, or `None` if the connection is closed or reset.
-/// `report_progress` gets the bytes of each record that has crossed a host's link.
+/// `report_progress` gets the bytes of each chunk that has crossed a host's link.
 async fn receive_frame(
     process: &Process,
     source: Host,
@@ -99,10 +99,11 @@ async fn receive_frame(
     if let Some(duration) = world.compute_transfer_duration(source, process.host, byte_count) {
         sleep(duration).await;
     }
-    for link in world.list_host_links(source, process.host) {
-        for record in frame.payload.chunks(RECORD_BYTES) {
-            link.transmit_frame(record.len()).await;
-            report_progress(record.len());
+    let links = world.list_host_links(source, process.host);
+    if let Some(turn_bytes) = links.iter().map(|link| link.turn_bytes).min() {
+        for chunk in frame.payload.chunks(turn_bytes) {
+            join_all(links.iter().map(|link| link.transmit_frame(chunk.len()))).await;
+            report_progress(chunk.len());
         }
     }
     if let Some(bottleneck) = world.get_bottleneck().filter(|_| source != process.host) {
@@ -165,13 +166,20 @@ impl SimulatedTransport {
 
         let guard = ConnectionGuard(self.state.clone(), validator, binding);
         let received_bytes = self.received_bytes.clone();
+        let link_bytes = Arc::<AtomicU64>::default();
+        let report_progress = {
+            let link_bytes = link_bytes.clone();
+            move |byte_count| {
+                link_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+            }
+        };
         self.process.spawn(async move {
             let (state, source) = (&guard.0, guard.1.to_usize());
             while let Some(Frame {
                 request_id: Some(request_id),
                 payload,
                 ..
-            }) = receive_frame(&client, source, &mut responses, drop).await
+            }) = receive_frame(&client, source, &mut responses, &report_progress).await
             {
                 received_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
                 let call = (state.lock().connections.get_mut(&validator))
@@ -190,6 +198,7 @@ impl SimulatedTransport {
             requests: request_sender,
             next_request_id: 0,
             calls: BTreeMap::new(),
+            link_bytes,
         };
         for credential in credentials {
             self.send_authentication(&connection, credential);
@@ -284,6 +293,11 @@ impl Transport for SimulatedTransport {
 
     fn notify(&self, validator: ValidatorIndex, request: &Request) {
         self.send_request(validator, request, None);
+    }
+
+    fn count_received_bytes(&self, validator: ValidatorIndex) -> u64 {
+        let connections = &self.state.lock().connections;
+        (connections.get(&validator)).map_or(0, |open| open.link_bytes.load(Ordering::Relaxed))
     }
 
     fn received_bytes(&self) -> u64 {

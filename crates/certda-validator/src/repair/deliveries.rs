@@ -5,11 +5,10 @@
 
 use super::peer_traffic::compute_transfer_timeout;
 use super::share::compute_fragment_cost;
-use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{BlobId, FRAGMENT_LIST_BYTES, Fragment, List, Request, Response, ValidatorIndex};
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -77,16 +76,22 @@ impl Deliveries {
     }
 }
 
-/// Pending until it is dropped.
+/// Pending until its last slice is sent, and it is dropped.
 pub(super) struct Delivery {
     validator: Arc<Validator>,
     recipient: ValidatorIndex,
     blob_ids: Vec<BlobId>,
+    /// Whether the recipient needs each of `blob_ids`. It is empty if the offer failed.
+    needs: Shared<BoxFuture<'static, Vec<bool>>>,
+    progress: Mutex<DeliveryProgress>,
+}
+
+#[derive(Default)]
+struct DeliveryProgress {
     /// Its part of `Recipient::pending_bytes`.
     blob_bytes: u64,
     /// Its part of `Recipient::sent_bytes`.
     sent_bytes: u64,
-    needs: BoxFuture<'static, Result<Response, PeerError>>,
     delivered_ids: Vec<BlobId>,
 }
 
@@ -97,7 +102,7 @@ impl Validator {
         recipient: ValidatorIndex,
         blob_ids: &[BlobId],
         is_requested: bool,
-    ) -> Option<Delivery> {
+    ) -> Option<Arc<Delivery>> {
         let mut blob_ids = blob_ids.to_vec();
         blob_ids.sort_unstable();
         let timeout = {
@@ -114,15 +119,18 @@ impl Validator {
         let request = Request::GetNeeds {
             blob_ids: List(blob_ids.clone()),
         };
-        Some(Delivery {
+        let response = self.call_peer_within(timeout, recipient, &request);
+        let needs = response.map(|response| match response {
+            Ok(Response::Needs(List(needs))) => needs,
+            _ => Vec::new(),
+        });
+        Some(Arc::new(Delivery {
             validator: self.clone(),
             recipient,
             blob_ids,
-            blob_bytes: 0,
-            sent_bytes: 0,
-            needs: self.call_peer_within(timeout, recipient, &request).boxed(),
-            delivered_ids: Vec::new(),
-        })
+            needs: needs.boxed().shared(),
+            progress: Mutex::default(),
+        }))
     }
 }
 
@@ -131,19 +139,16 @@ impl Delivery {
         self.recipient
     }
 
-    /// The recipient asks again for what this fails to deliver.
-    pub async fn send_fragments(mut self, mut fragments: Vec<(BlobId, Fragment)>) {
-        self.blob_bytes = fragments
-            .iter()
-            .map(|(_, fragment)| fragment.header.size)
-            .sum();
+    /// Sends one slice of the batch. The recipient asks again for what this fails to deliver.
+    pub async fn send_fragments(self: Arc<Self>, mut fragments: Vec<(BlobId, Fragment)>) {
+        let sizes = fragments.iter().map(|(_, fragment)| fragment.header.size);
+        let blob_bytes: u64 = sizes.sum();
+        self.progress.lock().blob_bytes += blob_bytes;
         {
             let mut recipients = self.validator.repair.repairer.deliveries.recipients.lock();
-            recipients.entry(self.recipient).or_default().pending_bytes += self.blob_bytes;
+            recipients.entry(self.recipient).or_default().pending_bytes += blob_bytes;
         }
-        let Ok(Response::Needs(List(needs))) = (&mut self.needs).await else {
-            return;
-        };
+        let needs = self.needs.clone().await;
         fragments.retain(|(blob_id, _)| {
             (self.blob_ids.binary_search(blob_id))
                 .is_ok_and(|index| needs.get(index) == Some(&true))
@@ -153,11 +158,12 @@ impl Delivery {
             (fragments.iter()).map(|(_, fragment)| compute_fragment_cost(fragment.data.len()));
         repairer.share.lock().charge_bytes(costs.sum());
         let lengths = (fragments.iter()).map(|(_, fragment)| fragment.data.len() as u64);
-        self.sent_bytes = lengths.sum();
+        let sent_bytes: u64 = lengths.sum();
+        self.progress.lock().sent_bytes += sent_bytes;
         let mut timeout = {
             let mut recipients = repairer.deliveries.recipients.lock();
             let state = recipients.entry(self.recipient).or_default();
-            state.sent_bytes += self.sent_bytes;
+            state.sent_bytes += sent_bytes;
             compute_transfer_timeout(state.sent_bytes)
         };
         // The lists are sent together, so that they share the recipient's sync.
@@ -180,7 +186,7 @@ impl Delivery {
             if response.await.is_err() {
                 return;
             }
-            self.delivered_ids.extend(blob_ids);
+            self.progress.lock().delivered_ids.extend(blob_ids);
             repairer.record_delivery(self.recipient);
         }
     }
@@ -196,10 +202,11 @@ impl Drop for Delivery {
         if let Some(index) = state.pending.iter().position(|ids| *ids == self.blob_ids) {
             state.pending.swap_remove(index);
         }
-        state.pending_bytes -= self.blob_bytes;
-        state.sent_bytes -= self.sent_bytes;
+        let progress = self.progress.get_mut();
+        state.pending_bytes -= progress.blob_bytes;
+        state.sent_bytes -= progress.sent_bytes;
         (state.delivered_at).retain(|_, instant| now - *instant < DELIVERY_MEMORY);
-        (state.delivered_at).extend(self.delivered_ids.iter().map(|blob_id| (*blob_id, now)));
+        (state.delivered_at).extend(progress.delivered_ids.iter().map(|blob_id| (*blob_id, now)));
         state.has_finished.notify_waiters();
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
-/// A request ends when its repairer has been silent for this long.
+/// A request ends when its repairer has been silent for this long, unless more than `f` are late.
 pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A batch whose fragments take this long to arrive shows that the link is full.
 const LONG_TRANSFER_DURATION: Duration = Duration::from_secs(1);
@@ -159,7 +159,7 @@ impl OpenBatches {
     ) -> Vec<ValidatorIndex> {
         let (senders, now) = (self.sampler.sample_senders(traffic), Instant::now());
         self.next_sample_at = now + SAMPLE_INTERVAL;
-        let mut newly_late = Vec::new();
+        let (mut newly_late, is_delay_shared) = (Vec::new(), self.is_delay_shared());
         // This validator is the last resort, so nothing takes over from it.
         for batch in (self.batches.values_mut()).filter(|batch| batch.repairer != self.own_index) {
             let byte_count = traffic.get_byte_count(batch.repairer) - batch.initial_byte_count;
@@ -175,7 +175,7 @@ impl OpenBatches {
                 - batch
                     .transfer
                     .map_or(batch.started_at, |(_, latest)| latest);
-            if silence >= SILENCE_TIMEOUT {
+            if silence >= SILENCE_TIMEOUT && !is_delay_shared {
                 batch.request.abort();
             }
             batch.is_late = silence >= max_silence;

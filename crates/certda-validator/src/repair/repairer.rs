@@ -12,7 +12,7 @@ use crate::validator::Validator;
 use bytes::Bytes;
 use certda_client::{FetchOutcome, HolderPreference};
 use certda_core::{
-    BlobId, Codec, Fragment, InvalidEncodingProof, Reconstruction, Refusal, Response,
+    BlobId, Certificate, Codec, Fragment, InvalidEncodingProof, Reconstruction, Refusal, Response,
     ValidatorIndex, Verified, VerifiedFragment,
 };
 use certda_net::{JobClass, sleep_unless_zero};
@@ -96,6 +96,14 @@ impl Repairer {
             requester.share_bytes += share_bytes;
         }
     }
+}
+
+/// What the slices of a batch have brought so far.
+#[derive(Default)]
+struct DecodedBatch {
+    blob_bytes: usize,
+    proofs: Vec<Verified<InvalidEncodingProof>>,
+    proof_certificates: Vec<Verified<Certificate>>,
 }
 
 /// For each recipient, its fragment of each valid blob.
@@ -214,7 +222,7 @@ impl Validator {
         requester: ValidatorIndex,
         mut blob_ids: Vec<BlobId>,
     ) -> Option<BlobId> {
-        let (repairer, codec) = (&self.repair.repairer, self.network.codec());
+        let repairer = &self.repair.repairer;
         // Batches ahead of this one may have brought the requester its fragments.
         let has_work = |blob_ids: &mut Vec<BlobId>| {
             if requester != self.index {
@@ -238,24 +246,79 @@ impl Validator {
                 self.begin_delivery(*recipient, &blob_ids, *recipient == requester)
             })
             .collect();
-        let recipients: Vec<_> = deliveries.iter().map(Delivery::recipient).collect();
-        let timeouts = (requester == self.index).then_some(&repairer.own_read_timeouts);
-        let factor = timeouts.map_or(1, |timeouts| timeouts.lock().get_factor(&blob_ids));
-        let started_at = Instant::now();
         let preference = HolderPreference {
             preferred: &[vec![self.index], self.shuffle_peers()].concat(),
             deprioritized: &recovering,
         };
-        let outcomes = (self.reader.clone().with_job_class(JobClass::Background))
-            .fetch_slow_fragments(&blob_ids, BATCH_BYTES, preference, factor)
-            .await;
-        if let Some(timeouts) = timeouts {
-            (timeouts.lock()).record_read(&blob_ids, &outcomes, factor, started_at.elapsed());
+        let mut batch = DecodedBatch::default();
+        let mut remaining_ids = &blob_ids[..];
+        while !remaining_ids.is_empty() && batch.blob_bytes < BATCH_BYTES {
+            let max_bytes = BATCH_BYTES - batch.blob_bytes;
+            let outcomes =
+                (self.fetch_slice(requester, remaining_ids, max_bytes, preference)).await;
+            let slice_ids;
+            (slice_ids, remaining_ids) = remaining_ids.split_at(outcomes.len());
+            let slice = slice_ids.iter().copied().zip(outcomes).collect();
+            (self.decode_slice(requester, slice, &deliveries, &mut batch)).await;
+            // An own attempt has timeouts for one read.
+            if slice_ids.is_empty() || requester == self.index {
+                break;
+            }
         }
         self.metrics.decoded_batches.inc();
-        let first_remaining = blob_ids.get(outcomes.len()).copied();
-        let (mut blobs, mut proof_certificates, mut max_size) = (Vec::new(), Vec::new(), 0);
-        for (blob_id, outcome) in blob_ids.iter().zip(outcomes) {
+        drop(deliveries);
+        let mut certifications = Vec::new();
+        for proof in batch.proofs {
+            certifications.extend(self.enqueue_proof(requester, proof).await);
+        }
+        // The requester controls how long the rest takes.
+        drop(permit);
+        for certificate in batch.proof_certificates {
+            if let Some(proof) = self.forward_invalid_encoding(requester, certificate).await {
+                certifications.extend(self.enqueue_proof(requester, proof).await);
+            }
+        }
+        let _ = timeout(CERTIFICATION_WAIT, join_all(certifications)).await;
+        remaining_ids.first().copied()
+    }
+
+    /// Reads a prefix of `blob_ids` with about `max_bytes`, or less while apps write.
+    async fn fetch_slice(
+        &self,
+        requester: ValidatorIndex,
+        blob_ids: &[BlobId],
+        max_bytes: usize,
+        preference: HolderPreference<'_>,
+    ) -> Vec<FetchOutcome> {
+        let repairer = &self.repair.repairer;
+        let timeouts = (requester == self.index).then_some(&repairer.own_read_timeouts);
+        let factor = timeouts.map_or(1, |timeouts| timeouts.lock().get_factor(blob_ids));
+        let write_rate = (self.admission.load.get_write_rate()).filter(|_| requester != self.index);
+        let max_bytes = max_bytes.min(repairer.share.lock().compute_slice_bytes(write_rate));
+        let started_at = Instant::now();
+        let outcomes = (self.reader.clone().with_job_class(JobClass::Background))
+            .fetch_slow_fragments(blob_ids, max_bytes, preference, factor)
+            .await;
+        match timeouts {
+            Some(timeouts) => {
+                (timeouts.lock()).record_read(blob_ids, &outcomes, factor, started_at.elapsed())
+            }
+            None => repairer.share.lock().record_read(started_at.elapsed()),
+        }
+        outcomes
+    }
+
+    /// Charges the slice, decodes it, and starts its deliveries.
+    async fn decode_slice(
+        &self,
+        requester: ValidatorIndex,
+        slice: Vec<(BlobId, FetchOutcome)>,
+        deliveries: &[Arc<Delivery>],
+        batch: &mut DecodedBatch,
+    ) {
+        let (repairer, codec) = (&self.repair.repairer, self.network.codec());
+        let (mut blobs, mut max_size) = (Vec::new(), 0);
+        for (blob_id, outcome) in slice {
             let (mut share_bytes, mut cost) = (MIN_BLOB_COST_BYTES, MIN_BLOB_COST_BYTES);
             match outcome {
                 FetchOutcome::Fragments(fragments) => {
@@ -267,11 +330,16 @@ impl Validator {
                     cost =
                         fragment_count * compute_fragment_cost(codec.compute_fragment_length(size));
                     max_size = max_size.max(size);
+                    batch.blob_bytes += usize::try_from(size).unwrap_or(BATCH_BYTES);
                     blobs.push(fragments);
                 }
-                FetchOutcome::InvalidEncoding(certificate) => proof_certificates.push(certificate),
+                FetchOutcome::InvalidEncoding(certificate) => {
+                    batch.proof_certificates.push(certificate)
+                }
                 FetchOutcome::Unavailable { .. } => {
-                    proof_certificates.extend(self.find_old_proof(*blob_id).await);
+                    batch
+                        .proof_certificates
+                        .extend(self.find_old_proof(blob_id).await);
                 }
                 FetchOutcome::NotFound => {}
             }
@@ -279,23 +347,12 @@ impl Validator {
             repairer.share.lock().charge_bytes(cost);
         }
         self.metrics.decoded_blobs.inc_by(blobs.len() as u64);
+        let recipients = Vec::from_iter(deliveries.iter().map(|delivery| delivery.recipient()));
         let decode = move || decode_for_recipients(codec, blobs, &recipients);
         let (fragment_lists, proofs) = self.run_decoding_job(max_size, decode).await;
-        for (delivery, fragments) in deliveries.into_iter().zip(fragment_lists) {
-            self.environment.spawn(delivery.send_fragments(fragments));
+        for (delivery, fragments) in deliveries.iter().zip(fragment_lists) {
+            (self.environment).spawn(delivery.clone().send_fragments(fragments));
         }
-        let mut certifications = Vec::new();
-        for proof in proofs {
-            certifications.extend(self.enqueue_proof(requester, proof).await);
-        }
-        // The requester controls how long the rest takes.
-        drop(permit);
-        for certificate in proof_certificates {
-            if let Some(proof) = self.forward_invalid_encoding(requester, certificate).await {
-                certifications.extend(self.enqueue_proof(requester, proof).await);
-            }
-        }
-        let _ = timeout(CERTIFICATION_WAIT, join_all(certifications)).await;
-        first_remaining
+        batch.proofs.extend(proofs);
     }
 }

@@ -1,14 +1,21 @@
-//! A validator's transfers through a link that all its connections share.
+//! A validator's transfers through a link that all its connections share, and beside slow syncs.
 
+use super::epoch_changes::{V0, change_epoch, start_epoch_network};
 use super::*;
 use crate::simulation::bottleneck::Bottleneck;
+use crate::simulation::epochs::SeatEvent;
 
 /// 10 Mbit/s.
 const LINK_BYTES_PER_SECOND: u32 = 1_250_000;
 
-fn limit_target_link(world: &World, bytes_per_second: u32) {
-    let create_link = || Bottleneck::new(bytes_per_second, Duration::from_secs(60));
-    world.set_host_link(TARGET.to_usize(), create_link(), create_link());
+/// Its connections take turns with one TLS record each.
+fn limit_link(world: &World, host: usize, bytes_per_second: u32) {
+    let [uplink, downlink] = [(); 2].map(|()| {
+        let mut link = Bottleneck::new(bytes_per_second, Duration::from_secs(60));
+        link.turn_bytes = 16 << 10;
+        link
+    });
+    world.set_host_link(host, uplink, downlink);
 }
 
 /// Returns the number of blobs.
@@ -20,10 +27,14 @@ async fn post_history(world: &Arc<World>, batches: &[(u64, usize)]) -> u64 {
     batches.iter().map(|(blob_count, _)| blob_count).sum()
 }
 
-/// Wipes `TARGET`, and checks the rate and the size of its download.
 async fn check_rebuild(world: &Arc<World>, blob_count: u64, bytes_per_second: u32) {
-    limit_target_link(world, bytes_per_second);
+    limit_link(world, TARGET.to_usize(), bytes_per_second);
     wipe_target(world);
+    check_download(world, blob_count, bytes_per_second).await;
+}
+
+/// Checks the rate and the size of the download of `TARGET`, which has just started with an empty disk.
+async fn check_download(world: &Arc<World>, blob_count: u64, bytes_per_second: u32) {
     let wait_for_status = async |condition: &dyn Fn(&ValidatorStatus) -> bool| {
         let is_met = || get_status(world).is_some_and(|status| condition(&status));
         assert!(world.wait_until(Duration::from_secs(600), is_met).await);
@@ -82,7 +93,7 @@ async fn a_catch_up_ends_although_all_answers_share_a_narrow_link() {
         writer.flush().await;
     };
     join_all((0..200).map(post_block)).await;
-    limit_target_link(&world, LINK_BYTES_PER_SECOND / 8);
+    limit_link(&world, TARGET.to_usize(), LINK_BYTES_PER_SECOND / 8);
     for start_target in [|world| restart_target(world), wipe_target] as [fn(&Arc<World>); 2] {
         start_target(&world);
         sleep(Duration::from_secs(1)).await;
@@ -95,4 +106,168 @@ async fn a_catch_up_ends_although_all_answers_share_a_narrow_link() {
         println!("ready after {:?}", started_at.elapsed());
     }
     finish_test(&world);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Limit {
+    /// 150 ms on average, on every validator.
+    SlowSyncs,
+    /// 10 Mbit/s for this many of the 7 validators, from `TARGET` on.
+    NarrowLinks(usize),
+}
+
+async fn start_limited_network(limit: Limit) -> Arc<World> {
+    let max_commit_delay_ms = if limit == Limit::SlowSyncs { 300 } else { 2 };
+    start_network_with_commit_delay(7, &[], Parameters::default(), max_commit_delay_ms).await
+}
+
+fn limit_links(world: &World, limit: Limit) {
+    if let Limit::NarrowLinks(host_count) = limit {
+        (0..host_count).for_each(|host| limit_link(world, host, LINK_BYTES_PER_SECOND));
+    }
+}
+
+/// A dishonest app posts a blob of 24 MiB past `TARGET` and validator 1. Returns the blob's id.
+async fn run_attack(world: &Arc<World>, behavior: AppBehavior) -> BlobId {
+    let process = Process::start(world, world.add_host());
+    let (key, grant) = world.admit_app("dishonest");
+    let client = world.create_client(&process, Some((2..7).map(ValidatorIndex).collect()));
+    let app = DishonestApp::new(client, key, grant, &History::new(process.clone()));
+    let attack = Attack {
+        behavior,
+        blob_size: 24 << 20,
+        duration: Duration::ZERO,
+    };
+    app.run_attack(attack).await.unwrap()[0].subject.blob_id()
+}
+
+/// Ends the test, and returns the MiB that the running validators have received from their peers.
+fn finish_transfers(world: &World, limit: Limit, duration: Duration) -> u64 {
+    let read_bytes = |index| {
+        let status = world.cluster.lock().get_node(index).get_status();
+        status.map_or(0, |status| status.peer_bytes_received)
+    };
+    let validators = world.scenario.thresholds.validator_indexes();
+    let received_mib = validators.map(read_bytes).sum::<u64>() >> 20;
+    println!("{limit:?}: {duration:?}, {received_mib} MiB");
+    finish_test(world);
+    received_mib
+}
+
+/// One signer stops, so the completion must upload fragments. One takes 7 s at 10 Mbit/s.
+#[tokio::test(start_paused = true)]
+async fn a_hidden_blob_is_completed_behind_narrow_links_and_with_slow_syncs() {
+    for (limit, timeout_s) in [
+        (Limit::SlowSyncs, 15),
+        (Limit::NarrowLinks(1), 30),
+        (Limit::NarrowLinks(7), 120),
+    ] {
+        let world = start_limited_network(limit).await;
+        let blob_id = run_attack(&world, AppBehavior::HiddenBlob).await;
+        (world.cluster.lock().get_node(ValidatorIndex(6))).stop_for(Duration::from_secs(3600));
+        limit_links(&world, limit);
+        let check = async || match list_holders(&world, blob_id).await.len() {
+            6 => Ok(()),
+            count => Err(format!("the blob has {count} holders")),
+        };
+        finish_transfers(&world, limit, wait_for_success(timeout_s, check).await);
+    }
+}
+
+/// One repairer needs 24 MiB, and sends 16.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: repairers with narrow links repeat each other's work")]
+async fn known_issue_a_blob_is_decoded_once_although_all_repairers_have_narrow_links() {
+    let limit = Limit::NarrowLinks(7);
+    let world = start_limited_network(limit).await;
+    let blob_id = run_attack(&world, AppBehavior::HiddenBlob).await;
+    limit_links(&world, limit);
+    let started_at = Instant::now();
+    wait_for_all_holders(&world, blob_id, 900).await;
+    let received_mib = finish_transfers(&world, limit, started_at.elapsed());
+    assert!(
+        received_mib <= 80,
+        "known issue: repairers with narrow links repeat each other's work: {received_mib} MiB"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_is_certified_behind_a_narrow_link_and_with_slow_syncs() {
+    for limit in [Limit::SlowSyncs, Limit::NarrowLinks(1)] {
+        let world = start_limited_network(limit).await;
+        let blob_id = run_attack(&world, AppBehavior::InconsistentFragments).await;
+        limit_links(&world, limit);
+        let check = async || match read_fragment_answer(&world, blob_id).await {
+            FragmentAnswer::InvalidEncoding(_) => Ok(()),
+            _ => Err("the proof has no certificate".to_owned()),
+        };
+        finish_transfers(&world, limit, wait_for_success(20, check).await);
+    }
+}
+
+/// The fragments have 29 MiB, which take 25 s at 10 Mbit/s.
+#[tokio::test(start_paused = true)]
+async fn the_backlog_of_an_outage_drains_behind_a_narrow_link_and_with_slow_syncs() {
+    for (limit, timeout_s) in [(Limit::SlowSyncs, 5), (Limit::NarrowLinks(1), 31)] {
+        let world = start_limited_network(limit).await;
+        (world.cluster.lock().get_node(TARGET)).stop_for(Duration::from_secs(60));
+        join_all([(); 8].map(|()| post_sized_blobs(&world, 62, 180 << 10, None))).await;
+        limit_links(&world, limit);
+        let is_running = || get_status(&world).is_some();
+        assert!(world.wait_until(Duration::from_secs(60), is_running).await);
+        let started_at = Instant::now();
+        let is_drained = || get_status(&world).unwrap().repaired_fragment_count >= 8 * 62;
+        assert!((world.wait_until(Duration::from_secs(timeout_s), is_drained)).await);
+        let status = get_status(&world).unwrap();
+        assert!(5 * status.peer_bytes_received <= 6 * status.repaired_bytes);
+        finish_transfers(&world, limit, started_at.elapsed());
+    }
+}
+
+/// Each link has 1 Gbit/s and one queue. With `f` validators wiped, a write waits for the longest of those.
+#[tokio::test(start_paused = true)]
+async fn a_write_waits_behind_no_whole_batch_of_a_rebuild() {
+    const BLOB_COUNT: u64 = 240;
+    let random = Random::new(0);
+    let scenario = Scenario {
+        max_loss_count: 4,
+        ..create_scenario(&random, 13, &[], Parameters::default())
+    };
+    let world = start_scenario(scenario, random).await;
+    let (_process, writer) = create_writer(&world);
+    // Blobs of one moment have the same repairer.
+    for _ in 0..BLOB_COUNT / 20 {
+        join_all([(); 20].map(|()| post_sized_blobs(&world, 1, 512 << 10, None))).await;
+    }
+    sleep(Duration::from_secs(10)).await;
+    for host in 0..13 {
+        let create_link = || Bottleneck::new(125_000_000, Duration::from_secs(60));
+        world.set_host_link(host, create_link(), create_link());
+    }
+    for index in to_indexes(&[0, 1, 2, 3]) {
+        assert!(inject_fault(&world, Fault::Wipe, index, Duration::ZERO));
+    }
+    let (wiped_at, mut latencies) = (Instant::now(), Vec::new());
+    while get_status(&world).is_none_or(|status| status.repaired_fragment_count < BLOB_COUNT) {
+        assert!(wiped_at.elapsed() < Duration::from_secs(30));
+        let started_at = Instant::now();
+        let blob = latencies.len().to_le_bytes().to_vec();
+        writer.post_blob(blob.into()).await.unwrap();
+        latencies.push(started_at.elapsed());
+    }
+    finish_test(&world);
+    // A write takes 14 ms without a rebuild, and a batch of 8 blobs occupies a link for 34 ms.
+    let max_latency = latencies.into_iter().max().unwrap();
+    println!("the slowest write took {max_latency:?}");
+    assert!(max_latency < Duration::from_millis(48));
+}
+
+/// The fragments have 24 MiB, which take 20 s at 10 Mbit/s.
+#[tokio::test(start_paused = true)]
+async fn a_successor_gets_its_fragments_through_a_narrow_link() {
+    let world = start_epoch_network(|_| {}).await;
+    let blob_count = post_history(&world, &[(8, 6 << 20)]).await;
+    limit_link(&world, V0.to_usize(), LINK_BYTES_PER_SECOND);
+    change_epoch(&world, &[(V0, SeatEvent::Replacement)]).await;
+    check_download(&world, blob_count, LINK_BYTES_PER_SECOND).await;
 }
