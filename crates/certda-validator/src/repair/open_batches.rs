@@ -16,7 +16,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A batch whose fragments take this long to arrive shows that the link is full.
 const LONG_TRANSFER_DURATION: Duration = Duration::from_secs(1);
-/// Batches that share the link end together, so the sign must outlast the start of the next ones.
+/// The sign of a full link must outlast the start of the next batches, and a retransmission timeout.
 const FULL_LINK_TTL: Duration = Duration::from_secs(3);
 
 pub(super) struct OpenBatch {
@@ -41,6 +41,12 @@ impl OpenBatch {
 
     pub fn has_long_transfer(&self) -> bool {
         (self.transfer).is_some_and(|(first, latest)| latest - first >= LONG_TRANSFER_DURATION)
+    }
+
+    /// A connection that loses packets on a full link pauses, and its pauses grow with the transfer.
+    fn may_resume(&self, traffic: &PeerTraffic) -> bool {
+        traffic.is_inside_frame(self.repairer)
+            && (self.transfer).is_some_and(|(first, latest)| latest.elapsed() < latest - first)
     }
 
     fn is_released(&self) -> bool {
@@ -189,14 +195,41 @@ impl OpenBatches {
 
     /// Takes the blobs of the late batches, with their repairers, unless a second request for them would
     /// only wait in the same queue.
-    pub fn release_late_blobs(&mut self) -> Vec<(ValidatorIndex, Vec<BlobId>)> {
-        let fills_link = |batch: &OpenBatch| !batch.is_late && batch.has_long_transfer();
-        if self.is_delay_shared() || self.batches.values().any(fills_link) {
+    pub fn release_late_blobs(
+        &mut self,
+        traffic: &PeerTraffic,
+    ) -> Vec<(ValidatorIndex, Vec<BlobId>)> {
+        if self.is_delay_shared() || self.is_link_full() {
             return Vec::new();
         }
         (self.batches.values_mut())
-            .filter(|batch| batch.is_late && !batch.is_released())
+            .filter(|batch| batch.is_late && !batch.is_released() && !batch.may_resume(traffic))
             .map(|batch| (batch.repairer, std::mem::take(&mut batch.blob_ids)))
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_transfer_that_pauses_keeps_its_blobs_for_as_long_as_it_had_run() {
+        let (thresholds, repairer) = (Thresholds::new(4).unwrap(), ValidatorIndex(1));
+        let traffic = PeerTraffic::new(thresholds);
+        let mut batches = OpenBatches::new(thresholds, ValidatorIndex(0), u64::MAX);
+        let (request, _) = AbortHandle::new_pair();
+        batches.insert_batch(repairer, vec![BlobId::ZERO], request, &traffic);
+        // The repairer sends in seconds 1 to 10, so its transfer has a span of 9 s.
+        for second in 1..=19 {
+            tokio::time::advance(Duration::from_secs(1)).await;
+            traffic.record_progress(repairer, if second <= 10 { 100_000 } else { 0 }, true);
+            batches.sample_progress(&traffic, Duration::from_secs(1));
+            assert_eq!(batches.is_repairer_late(repairer), second > 10);
+            assert_eq!(
+                batches.release_late_blobs(&traffic).len(),
+                usize::from(second == 19)
+            );
+        }
     }
 }

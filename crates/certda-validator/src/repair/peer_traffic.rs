@@ -5,7 +5,7 @@
 
 use certda_core::{Thresholds, ValidatorIndex, to_milliseconds};
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -19,23 +19,36 @@ pub(super) fn compute_transfer_timeout(byte_count: u64) -> Duration {
     Duration::from_millis(byte_count.saturating_mul(1000) / MIN_SENDER_RATE)
 }
 
-/// The bytes moved on the connections that each peer has opened, by validator index.
-pub(crate) struct PeerTraffic(Vec<AtomicU64>);
+/// The progress of the connection that each peer has opened, by validator index.
+pub(crate) struct PeerTraffic(Vec<PeerProgress>);
+
+#[derive(Default)]
+struct PeerProgress {
+    byte_count: AtomicU64,
+    is_inside_frame: AtomicBool,
+}
 
 impl PeerTraffic {
     pub fn new(thresholds: Thresholds) -> Self {
-        let counters = thresholds.validator_indexes().map(|_| AtomicU64::new(0));
-        Self(counters.collect())
+        let peers = thresholds.validator_indexes();
+        Self(peers.map(|_| PeerProgress::default()).collect())
     }
 
-    pub fn record_bytes(&self, peer: ValidatorIndex, byte_count: u64) {
-        if let Some(counter) = self.0.get(peer.to_usize()) {
-            counter.fetch_add(byte_count, Ordering::Relaxed);
+    pub fn record_progress(&self, peer: ValidatorIndex, byte_count: u64, is_inside_frame: bool) {
+        if let Some(progress) = self.0.get(peer.to_usize()) {
+            progress.byte_count.fetch_add(byte_count, Ordering::Relaxed);
+            (progress.is_inside_frame).store(is_inside_frame, Ordering::Relaxed);
         }
     }
 
     pub fn get_byte_count(&self, peer: ValidatorIndex) -> u64 {
-        (self.0.get(peer.to_usize())).map_or(0, |counter| counter.load(Ordering::Relaxed))
+        (self.0.get(peer.to_usize()))
+            .map_or(0, |progress| progress.byte_count.load(Ordering::Relaxed))
+    }
+
+    pub fn is_inside_frame(&self, peer: ValidatorIndex) -> bool {
+        (self.0.get(peer.to_usize()))
+            .is_some_and(|progress| progress.is_inside_frame.load(Ordering::Relaxed))
     }
 }
 
@@ -99,7 +112,7 @@ mod tests {
             ([10, 10, 10], 0),
         ] {
             for (peer, rate_kb) in thresholds.validator_indexes().zip(rates_kb) {
-                traffic.record_bytes(peer, 1000 * rate_kb);
+                traffic.record_progress(peer, 1000 * rate_kb, false);
             }
             tokio::time::advance(Duration::from_secs(1)).await;
             let senders = sampler.sample_senders(&traffic);

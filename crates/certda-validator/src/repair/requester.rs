@@ -205,7 +205,10 @@ impl Validator {
     }
 
     fn release_late_blobs(&self, schedule: &mut Schedule) {
-        for (repairer, blob_ids) in schedule.batches.release_late_blobs() {
+        for (repairer, blob_ids) in schedule
+            .batches
+            .release_late_blobs(&self.repair.peer_traffic)
+        {
             self.metrics.stalled_repairs.inc();
             schedule.selection.suspend_repairer(repairer);
             // Counted against the blobs too, or repairers could take turns stalling them.

@@ -168,7 +168,11 @@ impl Session for ValidatorSession {
 
     fn poll_eviction(&self, context: &mut Context<'_>, progress: ClientProgress) -> Poll<()> {
         if let Some(peer) = self.connection.get_peer() {
-            (self.validator.repair.peer_traffic).record_bytes(peer, progress.moved_bytes);
+            (self.validator.repair.peer_traffic).record_progress(
+                peer,
+                progress.moved_bytes,
+                progress.is_waiting,
+            );
         }
         let eviction = self.connection.poll_eviction(context, progress);
         eviction.map(|()| {
