@@ -30,6 +30,7 @@ mod memory;
 mod metrics;
 mod preemption;
 mod range_download;
+mod range_memory;
 mod read_budget;
 mod read_overload;
 mod readiness;

@@ -1,32 +1,31 @@
 //! Sends a replay of an app's blocks as frames, within the read budget.
 //!
-//! A download reserves its read-ahead, and works in turns: it returns that memory when another read
-//! waits for it, or when it meets a larger blob than it has reserved for.
+//! A download works in turns. It returns its memory when another read waits for it, or when it meets
+//! a larger blob than the budget has free. A turn ends after a frame, or within one if the client is
+//! slow. The next turn then reads that block again, and sends the rest of it.
 
 use crate::budget::{Reservation, attach_guard};
 use crate::context::GatewayContext;
 use crate::download::MIN_SEND_DURATION;
 use crate::error::{ApiError, ErrorBody, Reason};
+use crate::range_memory::{RangeMemory, compute_turn_bytes};
 use crate::routes::confirm_expiry;
 use crate::write_budget::MAX_SMALL_BODY_BYTES;
 use axum::body::Body;
 use bytes::Bytes;
-use certda_client::{Auditor, ReplayError, ReplayItem, ReplayOptions};
+use certda_client::{ReplayError, ReplayItem, ReplayOptions};
 use certda_core::{AppId, Artifact, Certificate};
 use certda_net::ConnectionOwner;
 use futures::{FutureExt, StreamExt, stream};
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
 /// The two chunks that a stalled connection holds fit one unit of the read budget.
 const CHUNK_BYTES: usize = 128 << 10;
-const BATCH_BYTES: u64 = 8 << 20;
-const MAX_BATCH_COUNT: u64 = 5;
-/// Sizes the reads of certificates that run at once.
-const CORE_COUNT: usize = 8;
 
 #[derive(Clone, Copy)]
 enum FrameKind {
@@ -39,13 +38,42 @@ enum FrameKind {
 
 enum Stop {
     Failed(ApiError),
-    /// The client has left, or was too slow to finish a frame for a waiting read.
+    /// The client has left, or a suspended frame cannot be completed.
     Disconnected,
 }
 
 impl From<ApiError> for Stop {
     fn from(error: ApiError) -> Self {
         Self::Failed(error)
+    }
+}
+
+#[derive(PartialEq)]
+enum FrameProgress {
+    Complete,
+    Suspended,
+}
+
+/// Recognizes the payload of a frame whose start has been sent. The hash has a random key.
+struct SuspendedFrame {
+    hasher: RandomState,
+    payload_length: usize,
+    payload_hash: u64,
+}
+
+impl SuspendedFrame {
+    fn new(payload: &[u8]) -> Self {
+        let hasher = RandomState::new();
+        let payload_hash = hasher.hash_one(payload);
+        Self {
+            hasher,
+            payload_length: payload.len(),
+            payload_hash,
+        }
+    }
+
+    fn has_payload(&self, payload: &[u8]) -> bool {
+        payload.len() == self.payload_length && self.hasher.hash_one(payload) == self.payload_hash
     }
 }
 
@@ -60,6 +88,9 @@ struct RangeDownload {
     chunk: Vec<u8>,
     chunk_reservation: Option<Arc<Reservation>>,
     has_frame: bool,
+    /// The bytes of the latest frame's payload that have been written.
+    payload_offset: usize,
+    suspended_frame: Option<SuspendedFrame>,
     sender: mpsc::Sender<Result<Bytes, ApiError>>,
 }
 
@@ -86,6 +117,8 @@ pub async fn start_range_download(
         chunk: Vec::new(),
         chunk_reservation: None,
         has_frame: false,
+        payload_offset: 0,
+        suspended_frame: None,
         sender: sender.clone(),
     };
     tokio::spawn(async move {
@@ -106,6 +139,7 @@ pub async fn start_range_download(
 impl RangeDownload {
     async fn send_range(mut self) {
         let result = match self.run_turns().await {
+            _ if self.suspended_frame.is_some() => Err(Stop::Disconnected),
             Err(Stop::Failed(error)) => {
                 let error = confirm_expiry(&self.context, self.app_id, self.options.from, error);
                 Err(Stop::Failed(error.await))
@@ -129,7 +163,9 @@ impl RangeDownload {
             }
         };
         let sequence = self.options.from;
-        if (self.write_frame(kind, sequence, None, &payload).await).is_ok() {
+        if self.write_header(kind, sequence, None, &payload).is_ok()
+            && self.write_payload(&payload).await.is_ok()
+        {
             let _ = self.send_chunk().await;
         }
     }
@@ -141,25 +177,11 @@ impl RangeDownload {
         Ok(())
     }
 
-    /// The number of batches and their size. Each may exceed its size by a blob.
-    fn plan_batches(&self) -> (u64, u64) {
-        let ReplayOptions { from, to, .. } = self.options;
-        let block_count = to.map_or(u64::MAX, |to| (to - from).saturating_add(1));
-        let range_bytes = block_count.saturating_mul(self.max_blob_bytes);
-        // A third, so that a second download and single blocks fit beside this one.
-        let share_bytes = self.context.read_budget.get_large_capacity_bytes() / 3;
-        let batch_bytes = BATCH_BYTES.min(range_bytes).min(share_bytes);
-        let batch_count = (share_bytes / (batch_bytes + self.max_blob_bytes))
-            .min(range_bytes.div_ceil(batch_bytes.max(1)));
-        (batch_count.clamp(1, MAX_BATCH_COUNT), batch_bytes)
-    }
-
     /// Returns whether another turn must follow.
     async fn run_turn(&mut self) -> Result<bool, Stop> {
-        let (context, (batch_count, batch_bytes)) = (self.context.clone(), self.plan_batches());
-        let (budget, max_blob_bytes) = (&context.read_budget, self.max_blob_bytes);
-        let size = batch_count * (batch_bytes + max_blob_bytes);
-        let size = size.min(budget.get_large_capacity_bytes());
+        let context = self.context.clone();
+        let budget = &context.read_budget;
+        let size = compute_turn_bytes(budget, self.max_blob_bytes);
         // Held while waiting, these units could keep a reservation of the whole budget from ever fitting.
         self.chunk_reservation = None;
         let mut reservation = match self.has_frame {
@@ -167,16 +189,15 @@ impl RangeDownload {
             false => budget.reserve(self.source, size).await?,
         };
         self.chunk_reservation = Some(Arc::new(reservation.split_unit()));
+        let failed_attempt = Arc::new(Notify::new());
         let (refusal_sender, mut refusals) = mpsc::channel(1);
-        let reader = (context.reader.with_permit(reservation)).with_reservation(move |size| {
-            if size > max_blob_bytes {
-                let _ = refusal_sender.try_send(size);
-            }
-            size <= max_blob_bytes
-        });
-        let [batch_count, batch_bytes] =
-            [batch_count, batch_bytes].map(|value| usize::try_from(value).unwrap_or(1));
-        let auditor = Auditor::with_batches(reader, CORE_COUNT, batch_count, batch_bytes);
+        let memory = RangeMemory {
+            reader: context.reader.with_failure_signal(failed_attempt.clone()),
+            budget: budget.clone(),
+            max_blob_bytes: self.max_blob_bytes,
+            refusal_sender,
+        };
+        let auditor = memory.create_auditor(reservation);
         let mut items = auditor.replay_app(self.app_id, self.options);
 
         let preemption = async {
@@ -184,15 +205,19 @@ impl RangeDownload {
             budget.wait_for_preemption(size).await;
         };
         let preemption = preemption.shared();
-        let mut deadline = pin!(preemption.clone().then(|()| sleep(MIN_SEND_DURATION)));
-        let mut preemption = pin!(preemption);
+        // The fragments of an abandoned batch would still occupy the link.
+        let mut abandonment = pin!(preemption.clone().then(async |()| {
+            if auditor.has_pending_batch() {
+                failed_attempt.notified().await;
+            }
+        }));
         let first_sequence = self.options.from;
         loop {
             let has_chunk = !self.chunk.is_empty();
             let item = tokio::select! {
                 biased;
                 // Without progress, the blob may be unavailable, and turns would follow for ever.
-                () = &mut preemption => return match self.options.from > first_sequence {
+                () = &mut abandonment => return match self.options.from > first_sequence {
                     true => Ok(true),
                     false => Err(Stop::Failed(Reason::Overloaded.with_message(format!(
                         "another read needed the memory before block {first_sequence} arrived; retry later"
@@ -200,7 +225,7 @@ impl RangeDownload {
                 },
                 // Before `items`, which always has one for a slow client, and reports a refused blob as unavailable.
                 Some(size) = refusals.recv() => {
-                    self.max_blob_bytes = size.next_power_of_two().min(context.get_max_blob_bytes());
+                    self.raise_max_blob_bytes(size);
                     return Ok(true);
                 }
                 item = items.next() => item,
@@ -212,21 +237,37 @@ impl RangeDownload {
             let Some(item) = item else {
                 return Ok(false);
             };
-            tokio::select! {
-                biased;
-                result = self.write_item(item.map_err(describe_replay_error)?) => result?,
-                () = &mut deadline => return Err(Stop::Disconnected),
+            let deadline = preemption.clone().then(|()| sleep(MIN_SEND_DURATION));
+            let progress = self.write_item(item.map_err(describe_replay_error)?, deadline);
+            let is_suspended = progress.await? == FrameProgress::Suspended;
+            let has_progress = self.options.from > first_sequence;
+            if is_suspended || (has_progress && preemption.clone().now_or_never().is_some()) {
+                return Ok(true);
             }
         }
     }
 
-    async fn write_item(&mut self, item: ReplayItem) -> Result<(), Stop> {
+    fn raise_max_blob_bytes(&mut self, blob_bytes: u64) {
+        let blob_bytes = blob_bytes
+            .next_power_of_two()
+            .min(self.context.get_max_blob_bytes());
+        self.max_blob_bytes = self.max_blob_bytes.max(blob_bytes);
+    }
+
+    /// Writes the frame of `item`, or the rest of it, until `deadline`.
+    async fn write_item(
+        &mut self,
+        item: ReplayItem,
+        deadline: impl Future<Output = ()>,
+    ) -> Result<FrameProgress, Stop> {
         let Some((sequence, header)) = item.get_last_state() else {
-            return Ok(());
+            return Ok(FrameProgress::Complete);
         };
         let (kind, certificate, payload) = match item {
             ReplayItem::Block { certificate, bytes } => {
-                (self.context.metrics.retrieved_bytes).inc_by(bytes.len() as u64);
+                if self.suspended_frame.is_none() {
+                    (self.context.metrics.retrieved_bytes).inc_by(bytes.len() as u64);
+                }
                 (FrameKind::Block, certificate, bytes)
             }
             ReplayItem::InvalidEncoding { certificate, proof } => {
@@ -237,21 +278,35 @@ impl RangeDownload {
             ReplayItem::Expired { certificate, .. } => {
                 (FrameKind::Expired, certificate, Bytes::new())
             }
-            _ => return Ok(()),
+            _ => return Ok(FrameProgress::Complete),
         };
         let header = header.filter(|_| self.options.to.is_none_or(|to| sequence <= to));
         let sequence = sequence.min(self.options.to.unwrap_or(u64::MAX));
-        (self.write_frame(kind, sequence, Some(certificate.into_inner()), &payload)).await?;
+        match self.suspended_frame.take() {
+            None => self.write_header(kind, sequence, Some(certificate.into_inner()), &payload)?,
+            Some(frame) if frame.has_payload(&payload) => {}
+            // The blob has expired meanwhile, or other fragments prove its invalid encoding.
+            Some(_) => return Err(Stop::Disconnected),
+        }
+        tokio::select! {
+            biased;
+            result = self.write_payload(&payload) => result?,
+            () = deadline => {
+                self.raise_max_blob_bytes(payload.len() as u64);
+                self.suspended_frame = Some(SuspendedFrame::new(&payload));
+                return Ok(FrameProgress::Suspended);
+            }
+        }
         (self.options.from, self.options.previous) = (sequence.saturating_add(1), header);
-        Ok(())
+        Ok(FrameProgress::Complete)
     }
 
-    async fn write_frame(
+    fn write_header(
         &mut self,
         kind: FrameKind,
         sequence: u64,
         certificate: Option<Certificate>,
-        mut payload: &[u8],
+        payload: &[u8],
     ) -> Result<(), Stop> {
         let network_id = self.context.client.network.id();
         let file =
@@ -263,21 +318,27 @@ impl RangeDownload {
             let message = format!("the frame of sequence {sequence} exceeds 4 GiB");
             return Err(Reason::Internal.with_message(message).into());
         };
-        self.has_frame = true;
+        (self.has_frame, self.payload_offset) = (true, 0);
         self.chunk.push(kind as u8);
         self.chunk.extend(sequence.to_le_bytes());
         self.chunk.extend(file_length.to_le_bytes());
         self.chunk.extend(payload_length.to_le_bytes());
         self.chunk.extend(file);
+        Ok(())
+    }
+
+    /// Continues from `payload_offset`, after a cancellation too.
+    async fn write_payload(&mut self, payload: &[u8]) -> Result<(), Stop> {
         loop {
+            let rest = &payload[self.payload_offset..];
             let free_bytes = CHUNK_BYTES.saturating_sub(self.chunk.len());
-            let (part, rest) = payload.split_at(free_bytes.min(payload.len()));
+            let part = &rest[..free_bytes.min(rest.len())];
+            self.payload_offset += part.len();
             self.chunk.extend_from_slice(part);
             if self.chunk.len() < CHUNK_BYTES {
                 return Ok(());
             }
             self.send_chunk().await?;
-            payload = rest;
         }
     }
 

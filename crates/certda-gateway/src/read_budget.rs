@@ -254,6 +254,21 @@ impl ReadBudget {
         let _ = receiver.await;
     }
 
+    /// Never waits or preempts, and leaves a third of the large share to the reads that do.
+    pub fn try_reserve_read_ahead(&self, size: u64) -> Option<ReadReservation> {
+        let max_bytes = self.large_share.get_capacity_bytes() / 3 * 2;
+        (self.large_share.get_reserved_bytes() + size <= max_bytes).then_some(())?;
+        Some(ReadReservation {
+            large_share: Some(self.large_share.try_reserve(size).ok()?),
+            total: self.total.try_reserve(size).ok()?,
+        })
+    }
+
+    /// Like [`Reservation::try_resize`], but never shrinks.
+    pub fn try_grow(&self, reservation: &mut ReadReservation, size: u64) -> bool {
+        size <= reservation.total.get_size() || self.try_resize(reservation, size)
+    }
+
     fn try_resize(&self, reservation: &mut ReadReservation, size: u64) -> bool {
         let share = &mut reservation.large_share;
         let has_share = if size <= MAX_SMALL_BODY_BYTES {

@@ -22,6 +22,7 @@ mod memory;
 mod openapi;
 mod pending_blocks;
 mod range_proofs;
+mod range_turns;
 mod read_budget;
 mod revocation;
 mod runbooks;
