@@ -25,7 +25,8 @@ pub struct Client {
     pub environment: SharedEnvironment,
     /// Limits the writes in flight of all writers that are built on this client.
     pub congestion_window: CongestionWindow,
-    /// Bounds each call of a writer or reader that is built on this client.
+    /// Bounds each call of a writer or reader that is built on this client. A read goes on while its
+    /// fragments are arriving over a slow link, for up to as long as two of the largest blobs take at 10 Mbit/s.
     pub timeout: Duration,
 }
 

@@ -1,6 +1,7 @@
 //! Asks every validator for its fragment of certified blobs, and counts the verified ones.
 
 use super::Auditor;
+use super::batch_timeout::BatchTimeout;
 use super::chain::compute_range_length;
 use super::inventory::{
     KeyPages, find_listing_end, read_certificates, sample_keys, wait_for_complete_inventories,
@@ -11,8 +12,8 @@ use super::listed_states::ListedStates;
 use super::pending::{ContestedState, PendingState, wait_for_heads};
 use crate::ReadError;
 use crate::reader::{
-    CheckedAnswer, StateRange, check_fragment_answer, count_fragment_bytes, is_full_response,
-    parse_fragments_response, retry_read,
+    CheckedAnswer, Progress, StateRange, check_fragment_answer, count_fragment_bytes,
+    is_full_response, parse_fragments_response, retry_read,
 };
 use certda_core::{
     AppId, BlobId, Bucket, Certificate, CertificateKey, FragmentAnswer, List, MAX_LIST_LENGTH,
@@ -25,7 +26,7 @@ use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 const BLOBS_PER_REQUEST: usize = 64;
 /// The apps whose unlisted states are read at once.
@@ -38,7 +39,8 @@ const MAX_LISTED_BLOBS: usize = 10;
 pub struct AvailabilityOptions {
     /// The number of certificates to draw at random. `None` checks every unexpired one.
     pub sample_count: Option<usize>,
-    /// A validator that takes longer to respond is not asked again, and holds no further blob.
+    /// A validator that takes longer to respond is not asked again, and holds no further blob. Time
+    /// in which its bytes share the auditor's link with those of more than `f` others does not count.
     pub response_timeout: Duration,
 }
 
@@ -223,8 +225,11 @@ impl Auditor {
         validator: ValidatorIndex,
         service: &mut ValidatorService,
         blob_ids: &[BlobId],
-        response_timeout: Duration,
+        batch_timeout: &BatchTimeout,
     ) -> Vec<Observation> {
+        let (client, response_timeout) = (self.reader.client(), batch_timeout.response_timeout);
+        let count_bytes = || client.transport.count_received_bytes(validator);
+        let mut progress = Progress::new(count_bytes(), Instant::now());
         let mut observations = Vec::new();
         let mut fallback = Observation::Unanswered;
         let mut remaining_time = response_timeout;
@@ -234,8 +239,10 @@ impl Auditor {
                 blob_ids: List(blob_ids.clone()),
             };
             let sent_at = Instant::now();
-            let call = self.reader.client().call(validator, &request);
-            let result = timeout(remaining_time, call).await;
+            let call = client.call(validator, &request);
+            let result =
+                (batch_timeout.wait_for_response(call, remaining_time, &mut progress, count_bytes))
+                    .await;
             service.has_other_epoch = matches!(
                 result,
                 Ok(Err(CallError::Refused(Refusal::WrongEpoch { .. })))
@@ -266,6 +273,7 @@ impl Auditor {
                 observations.push(result.unwrap_or(Observation::Invalid));
             }
         }
+        batch_timeout.finish_validator();
         observations.resize(blob_ids.len(), fallback);
         observations
     }
@@ -402,8 +410,11 @@ impl<F: FnMut(&AvailabilityReport)> HolderCheck<'_, F> {
                 .validator_indexes()
                 .zip(&mut self.report.validators))
             .filter(|(validator, _)| self.lateness.is_slow(*validator) == is_slow);
-            let requests = services.map(|(validator, service)| async move {
-                let answers = auditor.observe_validator(validator, service, blob_ids, timeout);
+            let services = Vec::from_iter(services);
+            let batch_timeout = &BatchTimeout::new(thresholds, services.len(), timeout);
+            let requests = services.into_iter().map(|(validator, service)| async move {
+                let answers =
+                    auditor.observe_validator(validator, service, blob_ids, batch_timeout);
                 (validator.to_usize(), answers.await, started_at.elapsed())
             });
             for (index, answers, duration) in join_all(requests).await {

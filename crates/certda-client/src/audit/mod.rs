@@ -1,6 +1,7 @@
 //! Auditing: replay of an app's chain, and a count of who holds the certified blobs.
 
 mod availability;
+mod batch_timeout;
 mod chain;
 mod expired_states;
 mod follower;

@@ -353,7 +353,10 @@ impl<'a> Fetch<'a> {
     /// a request from being late after `MAX_HEDGE_DELAY`.
     fn compute_deadline(&self) -> Instant {
         let is_arriving = |call: &Call| !call.is_late && call.sent_at.elapsed() > MAX_HEDGE_DELAY;
-        if !self.calls.values().any(is_arriving) || self.blobs.iter().any(BlobFetch::is_draining) {
+        if self.reader.is_timeout_strict
+            || !self.calls.values().any(is_arriving)
+            || self.blobs.iter().any(BlobFetch::is_draining)
+        {
             return self.attempt.deadline;
         }
         let max_blob_bytes = self

@@ -22,7 +22,7 @@ const MAX_BYTE_RATIO: f64 = 2.0;
 const CORRECT_LATENCY_FACTOR: u32 = 4;
 
 /// What a validator has sent since a request: its response, and those that are queued before it.
-pub(super) struct Progress {
+pub(crate) struct Progress {
     initial_total_bytes: u64,
     received_bytes: u64,
     updated_at: Instant,
@@ -36,6 +36,11 @@ impl Progress {
             received_bytes: 0,
             updated_at: now,
         }
+    }
+
+    /// When bytes last arrived, as far as `update_bytes` has seen.
+    pub fn get_update_time(&self) -> Instant {
+        self.updated_at
     }
 
     pub fn update_bytes(&mut self, total_bytes: u64, now: Instant) {

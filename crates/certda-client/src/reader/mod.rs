@@ -53,6 +53,7 @@ pub(crate) use download_window::{DownloadPermit, DownloadWindow};
 pub(crate) use fragment_check::{
     check_fragment_answer, count_fragment_bytes, is_full_response, parse_fragments_response,
 };
+pub(crate) use hedging::Progress;
 pub(crate) use poll::{MAX_CHEAP_CERTIFICATE_COUNT, Poll, PollAnswer};
 pub(crate) use retry::{Attempt, retry_read};
 pub(crate) use state::StateRange;
@@ -118,6 +119,7 @@ pub struct Reader {
     permit: Option<Arc<dyn Send + Sync>>,
     failure_signal: Option<Arc<Notify>>,
     job_class: JobClass,
+    is_timeout_strict: bool,
     pub(crate) subscription: SubscriptionSlot,
 }
 
@@ -137,6 +139,7 @@ impl Reader {
             permit: None,
             failure_signal: None,
             job_class: JobClass::Compute,
+            is_timeout_strict: false,
             subscription: SubscriptionSlot::default(),
         }
     }
@@ -175,6 +178,14 @@ impl Reader {
             permit: None,
             failure_signal: None,
             ..self.clone()
+        }
+    }
+
+    /// Ends a read at the timeout even while its fragments are arriving.
+    pub(crate) fn with_strict_timeout(self) -> Self {
+        Self {
+            is_timeout_strict: true,
+            ..self
         }
     }
 

@@ -3,10 +3,11 @@
 use crate::scripted_link::ScriptedLink;
 use crate::scripted_network::{ScriptedNetwork, TIMEOUT};
 use crate::scripted_validator::Behavior;
-use certda_client::{Auditor, ReplayItem, ReplayOptions};
+use certda_client::{Auditor, AvailabilityOptions, ReplayItem, ReplayOptions};
 use certda_core::{AppId, ValidatorIndex};
 use futures::StreamExt;
 use futures::future::{join_all, ready};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -115,4 +116,21 @@ async fn liars_that_send_slowly_delay_a_read_little() {
             assert!(seconds < max_seconds, "{megabits} {first_liar}: {seconds}");
         }
     }
+}
+
+/// A response takes twice its timeout on the shared link. Validator 0 sends just enough not to be silent.
+#[tokio::test(start_paused = true)]
+async fn an_availability_audit_counts_the_holders_that_share_a_narrow_link() {
+    let network = ScriptedNetwork::new(16);
+    create_chain(&network, 20, 512 << 10);
+    start_link(&network, 10.0 * MEGABIT).limit_validator(ValidatorIndex(0), 2e3);
+    let options = AvailabilityOptions {
+        sample_count: None,
+        response_timeout: Duration::from_secs(5),
+    };
+    let (auditor, started_at) = (Auditor::new(network.create_reader(), 1), Instant::now());
+    let report = auditor.check_availability(options, |_| {}).await.unwrap();
+    assert_eq!(report.holder_counts, BTreeMap::from([(15, 20)]));
+    // The 15 validators' fragments take 21 s.
+    assert!(started_at.elapsed() < Duration::from_secs(50));
 }

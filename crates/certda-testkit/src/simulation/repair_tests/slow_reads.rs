@@ -1,8 +1,9 @@
 //! Reads of stored blocks from correct validators, with slow disks or a slow link. `n = 4`.
 
 use super::super::bottleneck::Bottleneck;
+use super::failover_app::FailoverApp;
 use super::*;
-use certda_client::{Auditor, ReplayOptions};
+use certda_client::{Auditor, ReadError, ReplayOptions};
 use futures::StreamExt;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -59,4 +60,62 @@ async fn a_replay_succeeds_on_a_link_on_which_each_block_is_readable() {
     let error = (items.collect::<Vec<_>>().await.into_iter()).find_map(Result::err);
     finish_test(&world);
     assert!(error.is_none(), "{error:?}");
+}
+
+/// A commit takes up to 300 ms, and all hosts share 10 Mbit/s.
+async fn start_slow_network() -> Arc<World> {
+    let world = start_network_with_commit_delay(4, &[], Parameters::default(), 300).await;
+    world.set_bottleneck(Bottleneck::new(1_250_000, SECOND));
+    world
+}
+
+/// Only `k` validators have voted for the header, so the others need fragments from its blob.
+#[tokio::test(start_paused = true)]
+async fn a_takeover_and_a_completion_fetch_a_blob_with_a_slow_link_and_slow_disks() {
+    for has_takeover in [true, false] {
+        let world = start_slow_network().await;
+        let app = FailoverApp::start_chain(&world).await;
+        let (reader, app_id) = (create_reader(&world), app.grant.app_id);
+        let previous = reader.get_state(app_id, 0).await.unwrap();
+        let signer = ScriptedApp::new(&world, app.add_host(), (app.key.clone(), app.grant.clone()));
+        let (previous, block) = (previous.subject.state_header(), vec![7; 2 << 20]);
+        let draft = signer.encode_draft(previous, StateRoot::ZERO, block.clone().into(), true);
+        signer.propose_chain(&[draft], &to_indexes(&[0, 1])).await;
+        let started_at = Instant::now();
+        if has_takeover {
+            assert_eq!(app.continue_chain(app.add_host()).await.unwrap(), 2);
+        }
+        let read = async || {
+            reader
+                .get_state(app_id, 1)
+                .await
+                .map_err(|error| error.to_string())
+        };
+        wait_for_success(60, read).await;
+        eprintln!(
+            "MEASURED takeover={has_takeover} {:?}",
+            started_at.elapsed()
+        );
+        assert_eq!(reader.get_block(app_id, 1).await.unwrap().1, block);
+        finish_test(&world);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_invalid_encoding_is_certified_with_a_slow_link_and_slow_disks() {
+    let world = start_slow_network().await;
+    let (app, validators) = (create_app(&world), world.scenario.list_honest());
+    let draft = app.encode_draft(None, StateRoot::ZERO, vec![7; 1 << 20].into(), false);
+    let certificate = app.propose_blob(&draft, &validators).await.unwrap();
+    app.submit_certificate(&certificate, &validators).await;
+    let (reader, blob_id) = (create_reader(&world), certificate.subject.blob_id());
+    let started_at = Instant::now();
+    let Err(ReadError::InvalidEncoding { proof, .. }) = reader.get_blob(blob_id).await else {
+        panic!("blob {blob_id} is not an invalid encoding");
+    };
+    reader.certify_invalid_encoding(&proof).await.unwrap();
+    eprintln!("MEASURED proof {:?}", started_at.elapsed());
+    let result = create_reader(&world).get_blob(blob_id).await;
+    assert!(matches!(result, Err(ReadError::InvalidEncoding { .. })));
+    finish_test(&world);
 }
