@@ -62,11 +62,14 @@ async fn a_replay_succeeds_on_a_link_on_which_each_block_is_readable() {
     assert!(error.is_none(), "{error:?}");
 }
 
-/// A commit takes up to 300 ms, and all hosts share 10 Mbit/s.
+/// A commit takes up to 300 ms.
 async fn start_slow_network() -> Arc<World> {
-    let world = start_network_with_commit_delay(4, &[], Parameters::default(), 300).await;
+    start_network_with_commit_delay(4, &[], Parameters::default(), 300).await
+}
+
+/// All hosts share 10 Mbit/s.
+fn limit_link(world: &World) {
     world.set_bottleneck(Bottleneck::new(1_250_000, SECOND));
-    world
 }
 
 /// Only `k` validators have voted for the header, so the others need fragments from its blob.
@@ -81,6 +84,7 @@ async fn a_takeover_and_a_completion_fetch_a_blob_with_a_slow_link_and_slow_disk
         let (previous, block) = (previous.subject.state_header(), vec![7; 2 << 20]);
         let draft = signer.encode_draft(previous, StateRoot::ZERO, block.clone().into(), true);
         signer.propose_chain(&[draft], &to_indexes(&[0, 1])).await;
+        limit_link(&world);
         let started_at = Instant::now();
         if has_takeover {
             assert_eq!(app.continue_chain(app.add_host()).await.unwrap(), 2);
@@ -109,6 +113,7 @@ async fn an_invalid_encoding_is_certified_with_a_slow_link_and_slow_disks() {
     let certificate = app.propose_blob(&draft, &validators).await.unwrap();
     app.submit_certificate(&certificate, &validators).await;
     let (reader, blob_id) = (create_reader(&world), certificate.subject.blob_id());
+    limit_link(&world);
     let started_at = Instant::now();
     let Err(ReadError::InvalidEncoding { proof, .. }) = reader.get_blob(blob_id).await else {
         panic!("blob {blob_id} is not an invalid encoding");
