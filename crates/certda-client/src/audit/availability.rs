@@ -12,8 +12,8 @@ use super::listed_states::ListedStates;
 use super::pending::{ContestedState, PendingState, wait_for_heads};
 use crate::ReadError;
 use crate::reader::{
-    CheckedAnswer, Progress, StateRange, check_fragment_answer, count_fragment_bytes,
-    is_full_response, parse_fragments_response, retry_read,
+    CheckedAnswer, StateRange, check_fragment_answer, count_fragment_bytes, is_full_response,
+    parse_fragments_response, retry_read,
 };
 use certda_core::{
     AppId, BlobId, Bucket, Certificate, CertificateKey, FragmentAnswer, List, MAX_LIST_LENGTH,
@@ -225,11 +225,9 @@ impl Auditor {
         validator: ValidatorIndex,
         service: &mut ValidatorService,
         blob_ids: &[BlobId],
-        batch_timeout: &BatchTimeout,
+        batch_timeout: &BatchTimeout<'_>,
     ) -> Vec<Observation> {
-        let (client, response_timeout) = (self.reader.client(), batch_timeout.response_timeout);
-        let count_bytes = || client.transport.count_received_bytes(validator);
-        let mut progress = Progress::new(count_bytes(), Instant::now());
+        let response_timeout = batch_timeout.response_timeout;
         let mut observations = Vec::new();
         let mut fallback = Observation::Unanswered;
         let mut remaining_time = response_timeout;
@@ -239,10 +237,7 @@ impl Auditor {
                 blob_ids: List(blob_ids.clone()),
             };
             let sent_at = Instant::now();
-            let call = client.call(validator, &request);
-            let result =
-                (batch_timeout.wait_for_response(call, remaining_time, &mut progress, count_bytes))
-                    .await;
+            let result = (batch_timeout.call_validator(validator, &request, remaining_time)).await;
             service.has_other_epoch = matches!(
                 result,
                 Ok(Err(CallError::Refused(Refusal::WrongEpoch { .. })))
@@ -411,7 +406,8 @@ impl<F: FnMut(&AvailabilityReport)> HolderCheck<'_, F> {
                 .zip(&mut self.report.validators))
             .filter(|(validator, _)| self.lateness.is_slow(*validator) == is_slow);
             let services = Vec::from_iter(services);
-            let batch_timeout = &BatchTimeout::new(thresholds, services.len(), timeout);
+            let batch_timeout =
+                &BatchTimeout::new(auditor.reader.client(), services.len(), timeout);
             let requests = services.into_iter().map(|(validator, service)| async move {
                 let answers =
                     auditor.observe_validator(validator, service, blob_ids, batch_timeout);

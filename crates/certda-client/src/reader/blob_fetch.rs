@@ -52,6 +52,8 @@ pub(super) struct BlobFetch {
     /// Requests in flight, and those of them that are past the hedge delay.
     in_flight_count: usize,
     late_count: usize,
+    /// The misses that add no spare request.
+    excused_count: usize,
     /// A later attempt continues from the fragments, so even fewer than `k` are of use.
     is_resumable: bool,
 }
@@ -71,6 +73,7 @@ impl BlobFetch {
             denial_count: 0,
             in_flight_count: 0,
             late_count: 0,
+            excused_count: 0,
             is_resumable: false,
         }
     }
@@ -97,14 +100,26 @@ impl BlobFetch {
         self.fragments.push(fragment);
     }
 
+    fn count_expected_fragments(&self) -> usize {
+        self.fragments.len() + self.in_flight_count - self.late_count
+    }
+
+    fn count_misses(&self) -> usize {
+        self.thresholds.validator_count() - self.candidates.len() - self.count_expected_fragments()
+    }
+
+    /// For a full link, on which a spare request delays the others.
+    pub fn excuse_misses(&mut self) {
+        self.excused_count = self.count_misses();
+    }
+
     /// The next validator to ask, if the requests in flight may not suffice.
     ///
     /// Exactly `k` are asked while all goes well. Every second miss adds a spare request, so the
     /// number of rounds is logarithmic in the number of faulty validators.
     pub fn take_candidate(&mut self) -> Option<ValidatorIndex> {
-        let asked_count = self.thresholds.validator_count() - self.candidates.len();
-        let expected_count = self.fragments.len() + self.in_flight_count - self.late_count;
-        let spare_count = (asked_count - expected_count) / 2;
+        let expected_count = self.count_expected_fragments();
+        let spare_count = self.count_misses().saturating_sub(self.excused_count) / 2;
         if self.is_finished()
             || expected_count >= self.thresholds.data_fragment_count() + spare_count
         {

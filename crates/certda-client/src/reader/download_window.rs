@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout};
 const RATE_INTERVAL: Duration = Duration::from_secs(1);
 /// Fetches that wait for silent validators do not use the link. So one more starts after each
 /// interval with fewer received bytes than this.
-const MAX_IDLE_BYTES: u64 = 64 << 10;
+pub(crate) const MAX_IDLE_BYTES: u64 = 64 << 10;
 /// So that the others keep the link busy while one fetch waits for its last response.
 const FETCHES_PER_WINDOW: usize = 4;
 
@@ -84,7 +84,7 @@ impl DownloadWindow {
     }
 }
 
-fn count_received_bytes(client: &Client) -> u64 {
+pub(crate) fn count_received_bytes(client: &Client) -> u64 {
     let validators = client.network.thresholds().validator_indexes();
     (validators.map(|validator| client.transport.count_received_bytes(validator))).sum()
 }

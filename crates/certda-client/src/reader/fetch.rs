@@ -34,7 +34,7 @@ const SLOW_LINK_TIMEOUT_FACTOR: u32 = 8;
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
 /// Fragments that are arriving at the deadline are awaited for as long as two of the largest blobs
 /// take at this rate, which is 10 Mbit/s.
-const MIN_LINK_BYTES_PER_SECOND: u64 = 1_250_000;
+pub(crate) const MIN_LINK_BYTES_PER_SECOND: u64 = 1_250_000;
 
 impl Reader {
     /// Fetches `k` verified fragments for each blob of a non-empty prefix of `blob_ids`, with few
@@ -168,7 +168,10 @@ impl<'a> Fetch<'a> {
             responses: FuturesUnordered::new(),
             pending_responses: BTreeMap::new(),
             started_at: Instant::now(),
-            hedge_timer: HedgeTimer::new(ranking.compute_hedge_delay().unwrap_or(MIN_HEDGE_DELAY)),
+            hedge_timer: HedgeTimer::new(
+                ranking.compute_hedge_delay().unwrap_or(MIN_HEDGE_DELAY),
+                reader.client.network.thresholds().data_fragment_count(),
+            ),
         }
     }
 
@@ -227,6 +230,7 @@ impl<'a> Fetch<'a> {
             // Releases what invalid answers took.
             self.resize_reservation(&[]);
             self.drop_excess_blobs();
+            self.measure_rate(now);
             self.handle_timeouts(now);
             if now >= self.compute_deadline() {
                 break;
@@ -293,6 +297,9 @@ impl<'a> Fetch<'a> {
     fn send_requests(&mut self) {
         let mut requests = BTreeMap::<_, Vec<_>>::new();
         for (blob_index, blob) in self.blobs.iter_mut().enumerate() {
+            if self.hedge_timer.is_link_full() {
+                blob.excuse_misses();
+            }
             while let Some(validator) = blob.take_candidate() {
                 requests.entry(validator).or_default().push(blob_index);
             }
@@ -342,6 +349,20 @@ impl<'a> Fetch<'a> {
         Progress::new(self.count_received_bytes(validator), Instant::now())
     }
 
+    fn update_progress(&mut self, call: &mut Call, now: Instant) {
+        let total_bytes = self.count_received_bytes(call.validator);
+        (self.hedge_timer).record_bytes(call.progress.update_bytes(total_bytes, now));
+    }
+
+    fn measure_rate(&mut self, now: Instant) {
+        if now >= self.hedge_timer.get_interval_end() {
+            let mut calls = std::mem::take(&mut self.calls);
+            (calls.values_mut()).for_each(|call| self.update_progress(call, now));
+            self.calls = calls;
+            self.hedge_timer.finish_interval(now);
+        }
+    }
+
     fn is_correct_validator_awaited(&self) -> bool {
         let max_faulty = self.reader.client.network.thresholds().max_faulty();
         let calls = self.calls.values().filter(|call| !call.is_late);
@@ -383,7 +404,9 @@ impl<'a> Fetch<'a> {
     /// Waits for a response or the next timeout, and takes every response that is ready.
     async fn receive_responses(&mut self) -> Vec<Arrival> {
         let timeouts = self.calls.values().map(|call| self.compute_timeout(call));
-        let wake_at = timeouts.fold(self.compute_deadline(), Instant::min);
+        let wake_at = timeouts
+            .fold(self.compute_deadline(), Instant::min)
+            .min(self.hedge_timer.get_interval_end());
         let mut next = timeout_at(wake_at, self.responses.next()).await.ok();
         let mut arrivals = Vec::new();
         while let Some(Some((call_id, result))) = next {
@@ -468,7 +491,7 @@ impl<'a> Fetch<'a> {
         let is_fragment = |answer| matches!(answer, &Some(CheckedAnswer::Fragment(_)));
         if !call.is_follow_up && answers.iter().any(is_fragment) {
             let latency = now - call.sent_at;
-            (call.progress).update_bytes(self.count_received_bytes(call.validator), now);
+            self.update_progress(&mut call, now);
             self.hedge_timer.record_response(latency, &call.progress);
             let ranking = &self.reader.fragment_ranking;
             ranking.record_success(call.validator, call.sent_at, latency);
@@ -513,7 +536,7 @@ impl<'a> Fetch<'a> {
             let Some(mut call) = self.calls.remove(&call_id) else {
                 continue;
             };
-            (call.progress).update_bytes(self.count_received_bytes(call.validator), now);
+            self.update_progress(&mut call, now);
             if self.compute_timeout(&call) > now {
                 self.calls.insert(call_id, call);
                 continue;

@@ -3,13 +3,21 @@
 //!
 //! While more than `f` validators are awaited, one of them is correct, and only silence is late.
 //! The latencies up to then are therefore at most a correct validator's, and bound the wait for the rest.
+//! The rate up to then is the link's. While the rest keep it, the link is full: it starves some
+//! connections for many seconds, and a further request would gain nothing.
 
 use super::ranking::MAX_HEDGE_DELAY;
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// Fewer bytes can be heartbeats or a handshake.
-const MIN_PROGRESS_BYTES: u64 = 4 << 10;
+/// Fewer bytes can be heartbeats.
+const MIN_PROGRESS_BYTES: u64 = 1 << 10;
+/// A fetch measures its rate this often. One that is faster needs no measurement.
+const RATE_INTERVAL: Duration = Duration::from_millis(500);
+/// The link counts as full while the rate is above this fraction of the measured one.
+const FULL_LINK_FRACTION: f64 = 0.5;
+/// A full link with less than this for each of `k` connections can starve one before its first byte.
+const MIN_CONNECTION_BYTES_PER_SECOND: f64 = 128e3;
 /// A request may take this multiple of the median latency, whatever its validator has sent.
 const MEDIAN_LATENCY_FACTOR: u32 = 3;
 /// Beyond that, it is late once its validator's rate is below this fraction of the median response's.
@@ -19,7 +27,7 @@ const MIN_RATE_FRACTION: f64 = 1.0 / 6.0;
 const MAX_BYTE_RATIO: f64 = 2.0;
 /// No request is awaited for more than this multiple of a correct validator's latency, or for
 /// [`MAX_HEDGE_DELAY`] if that is longer.
-const CORRECT_LATENCY_FACTOR: u32 = 4;
+const CORRECT_LATENCY_FACTOR: u32 = 8;
 
 /// What a validator has sent since a request: its response, and those that are queued before it.
 pub(crate) struct Progress {
@@ -43,31 +51,74 @@ impl Progress {
         self.updated_at
     }
 
-    pub fn update_bytes(&mut self, total_bytes: u64, now: Instant) {
-        let received_bytes = total_bytes.saturating_sub(self.initial_total_bytes);
-        if received_bytes >= self.received_bytes + MIN_PROGRESS_BYTES {
-            (self.received_bytes, self.updated_at) = (received_bytes, now);
+    /// Returns the bytes that this adds.
+    pub fn update_bytes(&mut self, total_bytes: u64, now: Instant) -> u64 {
+        let added_bytes =
+            total_bytes.saturating_sub(self.initial_total_bytes + self.received_bytes);
+        if added_bytes < MIN_PROGRESS_BYTES {
+            return 0;
         }
+        (self.received_bytes, self.updated_at) = (self.received_bytes + added_bytes, now);
+        added_bytes
     }
 }
 
 pub(super) struct HedgeTimer {
     historical_delay: Duration,
+    data_fragment_count: usize,
     /// The latency and the received bytes of each response with a valid fragment, ascending.
     samples: Vec<(Duration, u64)>,
     correct_latency: Duration,
+    /// The sums of the intervals in which a correct validator was awaited.
+    measured_bytes: u64,
+    measured_duration: Duration,
+    interval_bytes: u64,
+    interval_start: Instant,
+    is_link_full: bool,
     /// Whether more than `f` validators have a request that is not late.
     pub is_correct_validator_awaited: bool,
 }
 
 impl HedgeTimer {
-    pub fn new(historical_delay: Duration) -> Self {
+    pub fn new(historical_delay: Duration, data_fragment_count: usize) -> Self {
         Self {
             historical_delay,
+            data_fragment_count,
             samples: Vec::new(),
             correct_latency: Duration::ZERO,
+            measured_bytes: 0,
+            measured_duration: Duration::ZERO,
+            interval_bytes: 0,
+            interval_start: Instant::now(),
+            is_link_full: false,
             is_correct_validator_awaited: false,
         }
+    }
+
+    pub fn is_link_full(&self) -> bool {
+        self.is_link_full
+    }
+
+    pub fn get_interval_end(&self) -> Instant {
+        self.interval_start + RATE_INTERVAL
+    }
+
+    pub fn record_bytes(&mut self, byte_count: u64) {
+        self.interval_bytes += byte_count;
+    }
+
+    /// Follows `record_bytes` for every awaited request.
+    pub fn finish_interval(&mut self, now: Instant) {
+        let byte_count = std::mem::take(&mut self.interval_bytes);
+        let duration = now - std::mem::replace(&mut self.interval_start, now);
+        if self.is_correct_validator_awaited {
+            self.measured_bytes += byte_count;
+            self.measured_duration += duration;
+        }
+        let expected_bytes =
+            self.measured_bytes as f64 * duration.div_duration_f64(self.measured_duration);
+        self.is_link_full =
+            self.measured_bytes > 0 && byte_count as f64 > expected_bytes * FULL_LINK_FRACTION;
     }
 
     pub fn record_response(&mut self, latency: Duration, progress: &Progress) {
@@ -83,12 +134,23 @@ impl HedgeTimer {
         // The pauses of a connection that loses packets grow with the length of the transfer.
         let active_duration = progress.updated_at.saturating_duration_since(sent_at);
         let silence_delay = active_duration * 3 / 2 + MAX_HEDGE_DELAY;
-        if self.is_correct_validator_awaited {
-            return sent_at + silence_delay;
-        }
+        let is_starved =
+            self.is_link_full && (progress.received_bytes > 0 || self.is_link_crowded());
         let max_delay = MAX_HEDGE_DELAY.max(self.correct_latency * CORRECT_LATENCY_FACTOR);
+        match (self.is_correct_validator_awaited, is_starved) {
+            (true, true) => return self.get_interval_end() + RATE_INTERVAL,
+            (true, false) => return sent_at + silence_delay,
+            (false, true) => return sent_at + max_delay,
+            (false, false) if self.is_link_full => return sent_at + MAX_HEDGE_DELAY,
+            (false, false) => {}
+        }
         let peer_delay = self.compute_peer_delay(progress).unwrap_or(max_delay);
         sent_at + peer_delay.min(max_delay).min(silence_delay)
+    }
+
+    fn is_link_crowded(&self) -> bool {
+        let bytes_per_second = self.measured_bytes as f64 / self.measured_duration.as_secs_f64();
+        bytes_per_second < MIN_CONNECTION_BYTES_PER_SECOND * self.data_fragment_count as f64
     }
 
     fn compute_peer_delay(&self, progress: &Progress) -> Option<Duration> {

@@ -49,7 +49,10 @@ pub use range_proof::ProveError;
 
 pub(crate) use blob::decode_blob;
 pub(crate) use blob_fetch::CheckedAnswer;
-pub(crate) use download_window::{DownloadPermit, DownloadWindow};
+pub(crate) use download_window::{
+    DownloadPermit, DownloadWindow, MAX_IDLE_BYTES, count_received_bytes,
+};
+pub(crate) use fetch::MIN_LINK_BYTES_PER_SECOND;
 pub(crate) use fragment_check::{
     check_fragment_answer, count_fragment_bytes, is_full_response, parse_fragments_response,
 };

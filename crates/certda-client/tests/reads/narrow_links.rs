@@ -10,7 +10,7 @@ use futures::future::{join_all, ready};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 const MEGABIT: f64 = 125_000.0;
 
@@ -97,6 +97,34 @@ async fn concurrent_replays_of_one_reader_share_a_narrow_link() {
     let replays = async { assert_eq!(join_all(replays).await, [8; 8]) };
     let payload_bytes = 8 * sizes.iter().sum::<usize>();
     check_link_use(&network, 10.0 * MEGABIT, payload_bytes, replays).await;
+}
+
+/// A real link starves some of its connections for seconds.
+#[tokio::test(start_paused = true)]
+async fn a_read_awaits_the_connections_that_a_full_link_starves() {
+    const SIZE: usize = 16 << 20;
+    let network = ScriptedNetwork::new(100);
+    let (blob_id, _) = network.store_blob(AppId::ZERO, SIZE);
+    let link = start_link(&network, 10.0 * MEGABIT);
+    let limit_validators = |bytes_per_second| {
+        for index in (0..100).step_by(2) {
+            link.limit_validator(ValidatorIndex(index), bytes_per_second);
+        }
+    };
+    limit_validators(0.0);
+    let end_starvation = async {
+        sleep(Duration::from_secs(6)).await;
+        limit_validators(f64::INFINITY);
+    };
+    let reader = network.create_reader();
+    let read = async {
+        drop(
+            tokio::join!(reader.get_blob(blob_id), end_starvation)
+                .0
+                .unwrap(),
+        )
+    };
+    check_link_use(&network, 10.0 * MEGABIT, SIZE, read).await;
 }
 
 /// The blob takes 0.07 s or 3.4 s on the link. A liar sends just enough not to be silent, or nothing.

@@ -85,7 +85,6 @@ async fn a_takeover_and_a_completion_fetch_a_blob_with_a_slow_link_and_slow_disk
         let draft = signer.encode_draft(previous, StateRoot::ZERO, block.clone().into(), true);
         signer.propose_chain(&[draft], &to_indexes(&[0, 1])).await;
         limit_link(&world);
-        let started_at = Instant::now();
         if has_takeover {
             assert_eq!(app.continue_chain(app.add_host()).await.unwrap(), 2);
         }
@@ -96,10 +95,7 @@ async fn a_takeover_and_a_completion_fetch_a_blob_with_a_slow_link_and_slow_disk
                 .map_err(|error| error.to_string())
         };
         wait_for_success(60, read).await;
-        eprintln!(
-            "MEASURED takeover={has_takeover} {:?}",
-            started_at.elapsed()
-        );
+        eprintln!(started_at.elapsed());
         assert_eq!(reader.get_block(app_id, 1).await.unwrap().1, block);
         finish_test(&world);
     }
@@ -114,12 +110,10 @@ async fn an_invalid_encoding_is_certified_with_a_slow_link_and_slow_disks() {
     app.submit_certificate(&certificate, &validators).await;
     let (reader, blob_id) = (create_reader(&world), certificate.subject.blob_id());
     limit_link(&world);
-    let started_at = Instant::now();
     let Err(ReadError::InvalidEncoding { proof, .. }) = reader.get_blob(blob_id).await else {
         panic!("blob {blob_id} is not an invalid encoding");
     };
     reader.certify_invalid_encoding(&proof).await.unwrap();
-    eprintln!("MEASURED proof {:?}", started_at.elapsed());
     let result = create_reader(&world).get_blob(blob_id).await;
     assert!(matches!(result, Err(ReadError::InvalidEncoding { .. })));
     finish_test(&world);
