@@ -157,7 +157,12 @@ impl HedgeTimer {
         let &(latency, byte_count) = self.samples.get(self.samples.len() / 2)?;
         let byte_ratio = progress.received_bytes as f64 / byte_count.max(1) as f64;
         let rate_delay = latency.mul_f64(byte_ratio.min(MAX_BYTE_RATIO) / MIN_RATE_FRACTION);
-        let min_delay = (latency * MEDIAN_LATENCY_FACTOR).min(MAX_HEDGE_DELAY);
+        // A measured link that is not full explains no delay.
+        let max_idle_delay = match self.measured_bytes > 0 && !self.is_link_crowded() {
+            true => 2 * RATE_INTERVAL,
+            false => MAX_HEDGE_DELAY,
+        };
+        let min_delay = (latency * MEDIAN_LATENCY_FACTOR).min(max_idle_delay);
         Some(rate_delay.max(min_delay).max(self.historical_delay))
     }
 }

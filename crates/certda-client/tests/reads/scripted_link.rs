@@ -89,7 +89,8 @@ impl ScriptedLink {
         let busy_connections = (connections.iter_mut())
             .filter(|(_, connection)| connection.responses.front().is_some_and(is_started))
             .map(|(validator, connection)| (f64::from(2 + validator.0 % 4), connection));
-        let busy_connections = Vec::from_iter(busy_connections);
+        let mut busy_connections = Vec::from_iter(busy_connections);
+        busy_connections.sort_by_key(|(_, connection)| connection.max_bytes_per_second.is_none());
         let mut total_weight: f64 = busy_connections.iter().map(|(weight, _)| weight).sum();
         for (weight, connection) in busy_connections {
             let max_rate = connection.max_bytes_per_second.unwrap_or(f64::INFINITY);
