@@ -95,7 +95,6 @@ async fn a_takeover_and_a_completion_fetch_a_blob_with_a_slow_link_and_slow_disk
                 .map_err(|error| error.to_string())
         };
         wait_for_success(60, read).await;
-        eprintln!(started_at.elapsed());
         assert_eq!(reader.get_block(app_id, 1).await.unwrap().1, block);
         finish_test(&world);
     }
@@ -113,7 +112,14 @@ async fn an_invalid_encoding_is_certified_with_a_slow_link_and_slow_disks() {
     let Err(ReadError::InvalidEncoding { proof, .. }) = reader.get_blob(blob_id).await else {
         panic!("blob {blob_id} is not an invalid encoding");
     };
-    reader.certify_invalid_encoding(&proof).await.unwrap();
+    // The validators go on after a call's timeout, and the caller repeats it.
+    let certify = async || {
+        reader
+            .certify_invalid_encoding(&proof)
+            .await
+            .map_err(|error| error.to_string())
+    };
+    wait_for_success(60, certify).await;
     let result = create_reader(&world).get_blob(blob_id).await;
     assert!(matches!(result, Err(ReadError::InvalidEncoding { .. })));
     finish_test(&world);
