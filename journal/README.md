@@ -68,6 +68,7 @@ validator. The [glossary](../docs/glossary.md) has the present terms. T1, T2 and
 
 | File | Subject |
 |---|---|
+| [narrow-links.md](narrow-links.md) | Reads, replays and ranges that follow the rate of the link |
 | [reads.md](reads.md) | Reads: whom to ask, when to hedge, and what a replay costs |
 | [reads-during-repair.md](reads-during-repair.md) | Reads that repair starved |
 | [expiry-clock.md](expiry-clock.md) | Whose clock judges expiry |

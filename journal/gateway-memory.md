@@ -66,7 +66,7 @@ windows. Restarting during an outage with 28 large logs takes the old code to 47
 | Event streams and reads with `wait` | Three quarters of `--max-connections`, and a quarter for those reads. A stream counts once for each 20 named apps | 429 at once |
 | An app's writes | The quota in its grant, after a burst of 6 s of bytes or 3 s of requests ([overload](../docs/sdk.md#overload)) | Waits up to half of `--timeout`, then 429 |
 | Blob reads in flight | A second budget of `--max-buffered`. Blobs above 1 MiB may use three quarters, or one largest blob | Waits up to 5 s, then 429. Client addresses take turns |
-| Downloads that last over 2 s | Keep their memory until another read waits for it. A range of blocks takes up to 45 MiB, or room for one larger block | Pause, and continue from a new read. A proof's download is closed, and so is a range whose client needs 2 s more for its frame |
+| Downloads that last over 2 s | Keep their memory until another read waits for it. A range of blocks takes 2 MiB or one larger block, and reads up to 40 MiB ahead in memory that is free | Pause, and continue from a new read. A proof's download is closed |
 | Recently read blobs | Half of `--max-buffered` | The oldest are dropped |
 | Blob reads that found too few fragments at first | Half of the large blobs' part, and more until another read waits for it | 429 |
 | Lookups and Alt-DA certificate checks in flight | One for each MiB of `--max-buffered`. One app may use half of them, and one state or head a quarter. Those that last over 1 s share half | Waits up to 5 s, then 429 |

@@ -16,7 +16,7 @@ and not built, unless a number is given.
 | Ask `k`, systematic first; add one spare request for every second miss | With one replacement for each miss, a run of 33 adjacent silent validators can cost 33 hedge delays in a row |
 | Parity validators in random order | Fragment indexes rotate by a constant, so in index order a faulty range stays adjacent |
 | Hedge delay: the larger of 2x the latency of the validator at the two-thirds rank and 3x this fetch's median, within 15 ms to 2 s | A mean or a high percentile is under the control of the slow third. History alone is wrong for a 64 MiB blob after small ones, and for a reader that is short of CPU |
-| No hedge for 2 s before the first fragment | `k > f`, so one of the requests went to an honest validator. If none has answered, the reader's own link is slow |
+| While more than `f` validators are awaited, only silence is late. A full link prolongs the delay above | One of them is honest, so the reader's own link is slow. See [narrow links](narrow-links.md) |
 | A failure suspends a validator for 250 ms, doubling up to 16 s; then one request probes it | A latency score alone never retries a validator that returns, and never notices a fast liar |
 | Separate rankings for fragments and certificates | Otherwise serving certificates restores a validator that withholds fragments |
 | A page of apps ends after 512 verified apps; a page of keys after 512 that `f + 1` report | If it ended where the shortest answer ends, a liar's full pages of tiny ids would make the listing endless |
