@@ -58,12 +58,13 @@ In the simulation, where 4 validators and the client share one link of 10 Mbit/s
 A read of 4 MiB from 16 validators beside 5 silent or trickling liars, in virtual time, took 3.9 to 4.2 s on average at 10 Mbit/s. With the byte counts turned off, which restores the fixed delay, it took 5.2 to 5.6 s. At 50 and 500 Mbit/s the two are equal.
 
 On loopback, `scripts/bench-streams replay --validators 16 --seconds 6` on five cores gave the same rate for blocks of 512 KiB: the medians of nine runs were from 1% lower to 6% higher.
-For 3,600 blocks of 1 KiB, which take 0.2 s, they were 3 to 11% lower. Since then the first batches have 512 KiB instead of one blob, whose gain was not measured.
+For 3,600 blocks of 1 KiB, which take 0.2 s, they were 3 to 11% lower. The growth from one blob is the likely cause.
 
 ## What failed
 
 - **Judging each connection by its own silence** met the target with 16 validators. With 100, the large read got 53% and downloaded 1.88 times. Half of its 34 connections received one packet in 10 s, and the rest filled the link.
   Awaiting them while the total rate holds gave 84% and 1.20. Awaiting those without a first byte too, on a crowded link only, gave 94% and 1.05.
+- **A first batch of 512 KiB**, to spare small blobs those round trips, made the simulated replay at 1.6 Mbit/s fail, and was removed. The first table was measured with it, which changes nothing for blocks of that size.
 - **The same mistake in the audit** counted 57 to 76 of 100 holders.
 - **The first scripted link left a slow liar's share unused**, which is a limit at the validators and not at the reader. There the new rules were slower beside liars: 6.5 to 6.7 s on average instead of 6.3, and at worst 13.2 s instead of 9.4.
 

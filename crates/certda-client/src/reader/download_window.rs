@@ -17,8 +17,6 @@ const RATE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const MAX_IDLE_BYTES: u64 = 64 << 10;
 /// So that the others keep the link busy while one fetch waits for its last response.
 const FETCHES_PER_WINDOW: usize = 4;
-/// One typical block. Small blobs start with as many bytes, which saves round trips.
-const MIN_FETCH_BYTES: usize = 512 << 10;
 
 #[derive(Default)]
 pub(crate) struct DownloadWindow {
@@ -51,7 +49,7 @@ impl State {
 impl DownloadWindow {
     /// The most that a fetch of more than one blob should request.
     pub fn compute_fetch_bytes(&self) -> usize {
-        MIN_FETCH_BYTES.max(self.state.lock().update_window_bytes() / FETCHES_PER_WINDOW)
+        self.state.lock().update_window_bytes() / FETCHES_PER_WINDOW
     }
 
     /// Waits until the requested bytes are within the window, and adds `byte_count` to them.
