@@ -57,7 +57,10 @@ async fn eight_ranges_wait_for_slow_fragments_without_preempting_each_other() {
             sleep_until(arrives_at).then(|()| response).boxed()
         })
     });
-    let address = spawn_gateway(slow_client, GatewayConfig::default()).await;
+    // Less than the full read-ahead of eight ranges.
+    let mut config = GatewayConfig::default();
+    config.limits.max_buffered_bytes = 128 << 20;
+    let address = spawn_gateway(slow_client, config).await;
     gateway.url = format!("http://{address}");
     let downloads = [(); 8].map(|()| expect_bytes(gateway.get("/v1/apps/{app}/blocks")));
     for body in join_all(downloads).await {
