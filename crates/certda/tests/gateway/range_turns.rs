@@ -47,13 +47,11 @@ async fn eight_ranges_wait_for_slow_fragments_without_preempting_each_other() {
     for (block, sequence) in blocks.iter().zip(0..) {
         expect_json(gateway.put_block(sequence, block)).await;
     }
-    let (client, arrives_at) = (
-        network.create_client(),
-        Instant::now() + Duration::from_secs(4),
-    );
+    let (client, arrives_at) = (network.create_client(), std::sync::OnceLock::new());
     let slow_client = network.create_intercepted_client(move |validator, request| {
         matches!(request, Request::GetFragments { .. }).then(|| {
             let response = client.call(validator, request);
+            let arrives_at = *arrives_at.get_or_init(|| Instant::now() + Duration::from_secs(4));
             sleep_until(arrives_at).then(|()| response).boxed()
         })
     });
