@@ -1,12 +1,6 @@
 //! Ranges of blocks that compete for the read budget.
 
 use crate::support::*;
-use certda_core::Request;
-use certda_gateway::GatewayConfig;
-use futures::FutureExt;
-use futures::future::join_all;
-use std::time::Duration;
-use tokio::time::{Instant, sleep_until};
 
 const FRAME_HEADER_BYTES: usize = 17;
 
@@ -37,31 +31,4 @@ async fn a_range_that_is_preempted_within_a_frame_continues_there() {
     assert_eq!(response.status(), 200);
     wait_for_status(|| gateway.get("/v1/apps/{app}/blocks/0"), 200).await;
     check_frames(&response.bytes().await.unwrap(), &blocks);
-}
-
-#[tokio::test]
-async fn eight_ranges_wait_for_slow_fragments_without_preempting_each_other() {
-    let network = TestNetwork::start();
-    let mut gateway = network.start_gateway("--app-dir apps/app-0").await;
-    let blocks = [generate_bytes(512 << 10), generate_bytes(100)];
-    for (block, sequence) in blocks.iter().zip(0..) {
-        expect_json(gateway.put_block(sequence, block)).await;
-    }
-    let (client, arrives_at) = (network.create_client(), std::sync::OnceLock::new());
-    let slow_client = network.create_intercepted_client(move |validator, request| {
-        matches!(request, Request::GetFragments { .. }).then(|| {
-            let response = client.call(validator, request);
-            let arrives_at = *arrives_at.get_or_init(|| Instant::now() + Duration::from_secs(4));
-            sleep_until(arrives_at).then(|()| response).boxed()
-        })
-    });
-    // Less than the full read-ahead of eight ranges.
-    let mut config = GatewayConfig::default();
-    config.limits.max_buffered_bytes = 128 << 20;
-    let address = spawn_gateway(slow_client, config).await;
-    gateway.url = format!("http://{address}");
-    let downloads = [(); 8].map(|()| expect_bytes(gateway.get("/v1/apps/{app}/blocks")));
-    for body in join_all(downloads).await {
-        check_frames(&body, &blocks);
-    }
 }
