@@ -303,10 +303,8 @@ impl Reservation {
                 }
                 // An app that sends nothing gets no report.
                 sleep_until(start_deadline).await;
-                let (latency, queue_time) = measure_probe(context, self.deadline).await?;
-                pacer
-                    .lock()
-                    .record_early_probe(latency, queue_time, self.timeout);
+                let probe = measure_probe(context, self.deadline).await?;
+                pacer.lock().record_early_probe(probe);
             } else if now < schedule.start_at {
                 sleep_until(schedule.start_at).await;
             } else if !schedule.needs_probe {
@@ -318,8 +316,8 @@ impl Reservation {
             } else {
                 let [random, ..] = context.client.environment.generate_seed();
                 sleep(self.timeout / PROBE_JITTER_DIVISOR / 256 * random.into()).await;
-                let (latency, queue_time) = measure_probe(context, self.deadline).await?;
-                (pacer.lock()).record_probe(latency, queue_time, self.timeout);
+                let probe = measure_probe(context, self.deadline).await?;
+                (pacer.lock()).record_probe(probe, self.timeout);
             }
         }
     }

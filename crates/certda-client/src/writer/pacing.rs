@@ -20,8 +20,11 @@ const DOUBLED_EXCESS: Duration = Duration::from_millis(300);
 const DECAY_DIVISOR: f64 = 10.0;
 /// An empty queue takes this much more off.
 const MAX_IDLE_DECAY: f64 = 0.25;
+/// More frequent measurements take less off. An app with a short pause would otherwise lose all of it
+/// whenever the queue is empty, and take the others' share.
+const FULL_WEIGHT_INTERVAL: Duration = Duration::from_secs(1);
 /// On the path, a pause starts above the timeout divided by this, since behind a proxy distance looks
-/// like a queue. The target is then half of that.
+/// like a queue. The usual target then applies.
 const PATH_TARGET_DIVISOR: u32 = 12;
 /// No upload enters a queue on the path that exceeds the timeout divided by this.
 const MAX_QUEUE_DIVISOR: u32 = 6;
@@ -52,6 +55,9 @@ pub(super) struct Pacer {
     round_trip_time: Duration,
     /// Of the last probe, until the pause has ended and `source` is `Reports` again.
     probe_latency: Option<Duration>,
+    /// Of the upload that has caused the next probe. It counts if that meets any queue: where a short
+    /// buffer overflows, losses delay an upload far more than a ping.
+    slow_latency: Duration,
 }
 
 impl Default for Pacer {
@@ -62,10 +68,21 @@ impl Default for Pacer {
             is_idle: true,
             round_trip_time: Duration::ZERO,
             probe_latency: None,
+            slow_latency: Duration::ZERO,
             paused_at: Instant::now(),
             measured_at: Instant::now(),
         }
     }
+}
+
+/// The result of a ping.
+#[derive(Clone, Copy)]
+pub(super) struct Probe {
+    pub latency: Duration,
+    /// The least that a quorum has ever taken for this app.
+    pub min_latency: Duration,
+    /// The latency beyond the transport's round-trip time.
+    pub queue_time: Duration,
 }
 
 /// What decides the start of the next upload.
@@ -102,10 +119,15 @@ impl Pacer {
         let excess = queue_time.saturating_sub(TARGET_QUEUE_TIME);
         let deficit = TARGET_QUEUE_TIME.saturating_sub(queue_time);
         // A short queue does not show by how much the pause is too long.
-        let decay =
-            1.0 / DECAY_DIVISOR + MAX_IDLE_DECAY * deficit.div_duration_f64(TARGET_QUEUE_TIME);
-        self.pause = (self.pause.mul_f64(1.0 - decay) + excess + excess.min(DOUBLED_EXCESS))
-            .saturating_sub(deficit);
+        let shortfall = MAX_IDLE_DECAY * deficit.div_duration_f64(TARGET_QUEUE_TIME);
+        let decrease = self.pause.mul_f64(1.0 / DECAY_DIVISOR + shortfall) + deficit;
+        let weight = self
+            .measured_at
+            .elapsed()
+            .div_duration_f64(FULL_WEIGHT_INTERVAL)
+            .min(1.0);
+        self.pause = (self.pause + excess + excess.min(DOUBLED_EXCESS))
+            .saturating_sub(decrease.mul_f64(weight));
         self.measured_at = Instant::now();
     }
 
@@ -125,6 +147,9 @@ impl Pacer {
             _ if is_reported => (QueueSource::Reports, Some(reported_time)),
             _ if is_slow => (QueueSource::Probe, None),
             QueueSource::Reports => (self.source, Some(reported_time)),
+            QueueSource::Probed(_) if latency > timeout / MAX_QUEUE_DIVISOR => {
+                (QueueSource::Probe, None)
+            }
             QueueSource::Probed(queue_time) => {
                 let (base, upload_count) = (latency.saturating_sub(queue_time), 1);
                 (QueueSource::Latency { base, upload_count }, None)
@@ -144,6 +169,9 @@ impl Pacer {
             QueueSource::Probe => (self.source, None),
         };
         self.source = source;
+        // Before the first probe, it may have spanned an outage.
+        let is_suspect = source == QueueSource::Probe && self.probe_latency.is_some();
+        self.slow_latency = latency * u32::from(is_suspect);
         self.probe_latency
             .take_if(|_| source == QueueSource::Reports && self.pause.is_zero());
         // An upload from before the last change does not show its effect.
@@ -154,7 +182,14 @@ impl Pacer {
     }
 
     /// For a probe at the end of the pause.
-    pub fn record_probe(&mut self, latency: Duration, queue_time: Duration, timeout: Duration) {
+    pub fn record_probe(&mut self, probe: Probe, timeout: Duration) {
+        let Probe {
+            latency,
+            queue_time,
+            ..
+        } = probe;
+        let slow_time = std::mem::take(&mut self.slow_latency).saturating_sub(probe.min_latency)
+            * u32::from(latency > probe.min_latency + IDLE_QUEUE_TIME);
         self.round_trip_time = latency;
         let previous = self.probe_latency.replace(latency);
         let scaled_time = self.scale_path_time(queue_time, timeout);
@@ -167,7 +202,7 @@ impl Pacer {
             {
                 return *self = Self::default();
             }
-            _ => self.update_pause(scaled_time),
+            _ => self.update_pause(scaled_time.max(slow_time)),
         }
         match queue_time > timeout / MAX_QUEUE_DIVISOR {
             true => self.paused_at = Instant::now(),
@@ -176,24 +211,65 @@ impl Pacer {
     }
 
     /// For a probe during the pause. It only ends the pause of an overload that may be over.
-    pub fn record_early_probe(
-        &mut self,
-        latency: Duration,
-        mut queue_time: Duration,
-        timeout: Duration,
-    ) {
-        if self.source != QueueSource::Reports {
-            queue_time = self.scale_path_time(queue_time, timeout);
-        }
-        (self.round_trip_time, self.measured_at) = (latency, Instant::now());
-        self.is_idle = queue_time <= IDLE_QUEUE_TIME;
+    pub fn record_early_probe(&mut self, probe: Probe) {
+        (self.round_trip_time, self.measured_at) = (probe.latency, Instant::now());
+        self.is_idle = probe.queue_time <= IDLE_QUEUE_TIME;
     }
 
     /// Maps the target of a path to `TARGET_QUEUE_TIME`.
     fn scale_path_time(&self, queue_time: Duration, timeout: Duration) -> Duration {
-        let divisor = PATH_TARGET_DIVISOR * (1 + u32::from(!self.pause.is_zero()));
-        let target = TARGET_QUEUE_TIME.max(timeout / divisor);
+        let target =
+            TARGET_QUEUE_TIME.max(timeout / PATH_TARGET_DIVISOR * u32::from(self.pause.is_zero()));
         TARGET_QUEUE_TIME.mul_f64(queue_time.div_duration_f64(target).min(1.0))
             + queue_time.saturating_sub(target)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::time::advance;
+
+    const TIMEOUT: Duration = Duration::from_secs(5);
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    async fn run_upload(pacer: &mut Pacer, latency_ms: u32, reported_ms: u32) {
+        let (started_at, latency) = (Instant::now(), latency_ms * MILLISECOND);
+        advance(latency).await;
+        pacer.record_upload(
+            started_at,
+            reported_ms * MILLISECOND,
+            latency > TIMEOUT / 3,
+            TIMEOUT,
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_short_queue_starts_a_pause_only_if_a_probed_upload_was_slow() {
+        for (queue_ms, expects_pause) in [(0, false), (100, true)] {
+            let (mut pacer, queue_time) = (Pacer::default(), queue_ms * MILLISECOND);
+            let probe = Probe {
+                latency: MILLISECOND + queue_time,
+                min_latency: MILLISECOND,
+                queue_time,
+            };
+            for expected in [false, expects_pause] {
+                run_upload(&mut pacer, 2000, 0).await;
+                pacer.record_probe(probe, TIMEOUT);
+                assert_eq!(!pacer.pause.is_zero(), expected);
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_uploads_in_a_short_idle_period_leave_most_of_the_pause() {
+        let mut pacer = Pacer::default();
+        run_upload(&mut pacer, 1000, 1000).await;
+        let pause = pacer.pause;
+        for _ in 0..20 {
+            run_upload(&mut pacer, 10, 0).await;
+        }
+        assert!(pacer.pause > pause / 4 * 3, "{:?}", pacer.pause);
+        assert_eq!(pacer.get_schedule().pause, Duration::ZERO);
     }
 }
