@@ -16,7 +16,7 @@ The requester does not know a missing blob's size, and a fragment of up to 32 Mi
 
 Every 250 ms, the requester lists the peers that sent at least a fifth of an equal share of the link's rate. That rate is the highest total seen, and only more than `f` simultaneous senders can lower it,
 so liars that trickle do not define it. A batch is late while its repairer is not in that list for five times the median response time, and at least 1 s. Bytes beyond twice the largest possible delivery are no progress,
-and 20 s of silence end the request.
+and 20 s of silence end the request, unless more than `f` repairers are late.
 
 Being late and losing the blobs are now two steps. A late batch leaves the window at once, which costs no download. Its blobs go to others only when the window has room that nothing else fills,
 no long transfer is running, and at most `f` repairers are late.
@@ -35,3 +35,33 @@ Virtual time, behind 10 Mbit/s, with 13 validators of which 3 answer nothing, an
 The simulation's download omits the headers of TLS and TCP. On real sockets at 50 Mbit/s it is 1.05x.
 
 Offers are not restricted while four or more peers recover. A repairer is then sending most of the time on any link, and each declined offer would cost another decoding.
+
+**Lost packets.** On real sockets at 10 Mbit/s, with 25 validators and 16 blobs of 32 MiB, one run downloaded 1.17x: two connections paused in their retransmission timeouts just as the others had finished.
+Late blobs are now kept for 3 s after the link was last full, and, if the repairer is inside a frame, for as long as its transfer had run. Three runs then had 1.06x, and no second request.
+The price is one wait of 3 s for liars at the end of a rebuild: 0.86 of the link instead of 0.97, in the row above. Blocks of 512 KiB had 1.08x, in one run.
+
+## The other transfers
+
+Virtual time, one run each, since it is deterministic. The tests are in `repair_tests/narrow_links.rs`. Slow syncs take 1 to 300 ms on every validator. Both columns have the reader's new hedging.
+
+| Transfer | Limit | Before | After |
+|---|---|---|---|
+| Rebuild, 12 blobs of 6 MiB, 7 validators | Own link | 0.58 of the link, 1.83x | 0.96, 1.00x |
+| Rebuild, 200 blobs of 32 KiB and 3 of 24 MiB, 4 validators | Own link | 0.34, 3.51x | 0.96, 1.00x |
+| Rebuild beside 3 lying repairers of 13 | Own link | 0.36, 2.73x | 0.97, 1.00x |
+| A replaced seat, 8 blobs of 6 MiB | Own link | 0.69, 1.50x | 0.95, 1.00x |
+| Catch-up of 200 apps from 12 peers: restart; wipe | Own link of 1.25 Mbit/s | No vote within 60 s | Votes after 11; 23 s |
+| Backlog of an outage, 29 MiB | Own link | Over 31 s | 26 s |
+| The same | Slow syncs | 2.5 s | 2.5 s |
+| Completion of 24 MiB until all hold it, one signer stopped | Slow syncs; one link; all links | 7; 40; 52 s | 7; 19; 52 s |
+| Proof about 24 MiB, until the validator that lacks the blob has its certificate | Slow syncs; its link; all links | 9; 6; 183 s | 9; 6; 180 s |
+| Repair of 24 MiB for two validators | All links | 55 s, 256 MiB moved | The same |
+
+The catch-up has [its own entry](bugs/full-pass-ends-late.md). A download of certificates also gets time for its size, and at most 12 exchanges run while a history is downloaded, since each lists every key.
+That limit matters only with more than 13 validators behind a narrow link, which no test has.
+
+## What failed, and what remains
+
+- **A completion that asks only `k` holders** instead of all. It moved 160 instead of 192 MiB with slow syncs, but took 73 s instead of 52 when all links were narrow. We did not find out why, and did not keep it.
+- **If every validator has 10 Mbit/s,** a repairer is silent for 13 s while it reads a blob of 24 MiB. The requester moves on to `f` more, their reads share the holders' uplinks and time out, and it decodes the blob itself.
+  The repair ends, after six times the necessary traffic. A repairer would have to report the progress of its read, which a liar can fake. `known_issue_a_blob_is_decoded_once_although_all_repairers_have_narrow_links` shows it.

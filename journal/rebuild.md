@@ -107,8 +107,48 @@ The 8 spent 17 s on their certificates, at 1.1 cores and about 900 fragments a s
 So the limit is now the wiped validator's CPU, most probably the check of the certificates without IFMA. We have no profile from those machines. To skip the check for a state that a verified
 successor links to would remove most of it, but would store signatures that nobody here has verified, against S6.
 
+## Second pass
+
+On 100 machines the release reached 10.5 and 4.4 times the ingest. These runs are on 6 cores with IFMA, with data in memory, and builds without LTO. The script is a variant of `scripts/bench-rebuild` that pins the processes.
+
+### Where the time went
+
+One wiped validator of 10 on two cores of its own, fragments of 15 KB, and 36,000 blobs. One run without load, under `perf`.
+
+| Phase | Time | The limit | What it waited for |
+|---|--:|--:|---|
+| Before the first comparison | 1.3 s | 0 | A fixed pause, which only a comparison that counts needs |
+| Certificates, and a third of the fragments | 3 s | 0.5 s, by the roofline above | Its own CPU: both cores were busy |
+| The other fragments | 3 s | 0.3 s of its CPU | The others, at 7,500 a second. It used half of its cores |
+
+In a second run, under the nominal load, that validator's CPU time went to certificates' signatures (at least 14%), lookups of certificate keys (15%), lookups of blobs (12%), sockets and TLS (10%), commits (5%) and checkpoints (4%).
+A fifth, on the background threads, could not be unwound; the flat profile has field arithmetic there. The keys cost so much because each of six or more exchanges lists all of them.
+Beside writes, the second part ran at 5,200 to 5,800 a second, which is the share of 9 repairers. 99 allow 8,100.
+
+### Changes
+
+- No pause before the first comparison after a wipe.
+- One scan of the inventory for each list of keys, instead of a lookup for each key.
+- [Slices](bugs/repair-bursts-delay-writes.md) instead of bursts of 10 MiB.
+
+Three alternating runs, before and after all three. One of 10 was wiped with 18,000 blobs beside 120 blocks a second, and 8 of 25 with 9,600 blobs beside 30, which is what the cores allow.
+
+| Wiped | Version | Blobs a second | CPU for a blob: wiped; others | Blobs decoded | Write p99 in the worst second |
+|---|---|---|---|---|---|
+| 1 | Before | 3,225; 3,328; 3,357 | 105 to 133; 201 to 242 us | 1.0x | 18; 58; 48 ms |
+| 1 | After | 4,135; 4,012; 4,053 | 118 to 123; 215 to 241 us | 1.0x | 28; 38; 51 ms |
+| 8 | Before | 1,296; 1,293; 1,224 | 164 to 170; 934 to 1,107 us | 1.1x | 220; 206; 175 ms |
+| 8 | After | 1,456; 1,349; 1,473 | 161 to 165; 1,147 to 1,205 us | 1.2x | 175; 137; 151 ms |
+
+The changes were not timed one by one, but **the gain is about the second of the pause, so a long history gains nothing.** The scan's gain does not show: the slices' messages may cost as much.
+The slices cost the others about 13% more CPU time with 8 wiped. Their purpose cannot show on a loopback interface, which has no queue.
+With syncs of 150 ms on every validator, one run restored 12,000 blobs in 5.5 s, or 7.5 times the nominal ingest, and no write failed.
+
+**What stands in the way of the aim.** A wiped validator needs 120 us for a blob here and took 247 on separate machines, whose tunnel takes half of their two cores; 6,000 a second leave it about 170.
+For 33, the default share allows 2,900 a second if each blob is decoded once, and 2,400 at 1.2 times. A larger share would delay the writes further. They also restore few fragments until 1.5 s after their last certificates.
+
 ## Not done
 
-- Runs with 100 validators under load, with IFMA on separate machines, and with slow syncs outside the simulation.
+- The second pass on separate machines.
 - The wiped validator still looks each blob up five times, and a long history makes each lookup a read of the disk, on the holders too.
 - Requesters divide a repairer's share equally, so 33 that pretend leave a real one a 34th.

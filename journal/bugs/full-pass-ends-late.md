@@ -2,7 +2,7 @@
 
 **Found by** the promise check at nominal load: 33 wiped validators voted after 75 to 99 s, where the vote window and the clock allowances are 40 s.
 
-**Cause.** We found these by reading the code. That run has no trace which shows their shares.
+**Cause.** We found these by reading the code. That run has no trace which shows their shares, and a later one with a short history voted after 42 s without this fix.
 
 1. The rule tested only the round of the latest answer. With 33 out it needs all 67 others, and a peer with a query in progress skips a round. Once answers took longer than the pause between rounds,
    the peers were in different rounds, and the pass ended only by chance, although an earlier round met the condition.
