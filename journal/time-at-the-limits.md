@@ -85,3 +85,7 @@ So one pair of runs on these machines shows nothing about the tail, and the gain
 | The index | 2.3 | | |
 
 No other item has 2%. A capacity of 1.35 times would take a quarter off all of this, so nothing was tried here.
+
+## After the changes
+
+The question for these runs: do the [queue reports](queue-reports.md) and the changes to repair hold at the full size, where the queue is in the network, in turn with release 0.3.0?
