@@ -16,7 +16,7 @@ The transport counts each connection's bytes as they arrive. Without that, a lar
 | While the fetch keeps half of its measured rate, starved connections are awaited, and a miss adds no spare request | A further request on a full link gains nothing |
 | All replays of a reader may request what arrived in the last second | It starts at one block, doubles with each round trip, and needs no estimate of the round trip |
 | Each replay learns its own block size from one block | One app's small blocks made another request hundreds of large ones |
-| A read goes on past its timeout while fragments arrive, up to a limit. A writer's lookups do not | 64 MiB take 57 s at 10 Mbit/s, and the default timeout is 30 s |
+| A batch of a replay or of repair goes on past the timeout while fragments arrive, up to a limit | 64 MiB take 57 s at 10 Mbit/s, and the default timeout is 30 s. Single reads did so too when the tables below were measured. That was reverted, since the manual promises that the timeout bounds each call |
 | A range reserves its read-ahead batch by batch | Its memory follows the link too, so ranges need not preempt each other |
 
 ## Results

@@ -10,6 +10,8 @@ use certda_core::{
 };
 use parking_lot::Mutex;
 
+const SLOW_LINK_HINT: &str = "; others were still arriving, so this link needs a longer timeout";
+
 /// What a read keeps from one attempt to the next.
 #[derive(Default)]
 struct PartialFragments {
@@ -114,9 +116,13 @@ impl Reader {
             FetchOutcome::NotFound => Err(ReadError::NotFound),
             FetchOutcome::Unavailable { fragment_count } => {
                 self.check_old_proofs(partial, attempt).await?;
+                let hint = match &*partial.blob.lock() {
+                    Some(fetch) if fetch.was_response_arriving => SLOW_LINK_HINT,
+                    _ => "",
+                };
                 Err(ReadError::Unavailable {
                     cause: format!(
-                        "retrieved {fragment_count} of the {} fragments that rebuild blob {blob_id}",
+                        "retrieved {fragment_count} of the {} fragments that rebuild blob {blob_id}{hint}",
                         self.client.network.thresholds().data_fragment_count()
                     ),
                 })

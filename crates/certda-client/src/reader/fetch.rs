@@ -32,7 +32,7 @@ const SLOW_LINK_TIMEOUT_FACTOR: u32 = 8;
 /// How long an attempt that cannot succeed still collects fragments for the next. Those from
 /// overloaded validators arrive just after the refusals of the others.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
-/// Fragments that are arriving at the deadline are awaited for as long as two of the largest blobs
+/// In a batch, fragments that are arriving at the deadline are awaited for as long as two of the largest blobs
 /// take at this rate, which is 10 Mbit/s.
 pub(crate) const MIN_LINK_BYTES_PER_SECOND: u64 = 1_250_000;
 
@@ -40,6 +40,8 @@ impl Reader {
     /// Fetches `k` verified fragments for each blob of a non-empty prefix of `blob_ids`, with few
     /// requests, in about `max_bytes` of memory beyond one blob. Asks each validator at most once
     /// for a blob, and asks those in `deprioritized` last. The basis of replay and repair.
+    ///
+    /// Unlike a read, it goes on past the client's timeout while fragments arrive over a slow link.
     pub async fn fetch_fragments(
         &self,
         blob_ids: &[BlobId],
@@ -64,6 +66,10 @@ impl Reader {
         let timeout = self.client.timeout.saturating_mul(timeout_factor);
         let attempt = Attempt::new(timeout, STRAGGLER_TIMEOUT * timeout_factor);
         let mut fetch = Fetch::new(self, blob_ids, max_bytes, preference, attempt);
+        let network = self.client.network.get_latest();
+        let max_blob_bytes = network.parameters().max_blob_bytes;
+        fetch.deadline_extension =
+            Duration::from_secs(2 * max_blob_bytes / MIN_LINK_BYTES_PER_SECOND);
         fetch.add_blobs();
         let blobs = fetch.run().await.into_iter();
         blobs.map(|blob| blob.into_outcome().0).collect()
@@ -101,6 +107,7 @@ impl Reader {
                 blob_id,
                 epoch: fetch.epoch,
                 old_certificates,
+                was_response_arriving: fetch.is_response_arriving(),
                 fragments,
                 pending_responses: fetch.pending_responses,
             });
@@ -119,6 +126,7 @@ pub(super) struct PartialFetch {
     epoch: Epoch,
     /// The attempt's old certificates that the blob is an invalid encoding.
     pub old_certificates: Vec<Verified<Certificate>>,
+    pub was_response_arriving: bool,
     /// Fewer than `k`.
     fragments: Vec<VerifiedFragment>,
     pending_responses: BTreeMap<ValidatorIndex, PendingResponse>,
@@ -132,6 +140,8 @@ struct Fetch<'a> {
     blob_ids: &'a [BlobId],
     max_bytes: usize,
     attempt: Attempt,
+    /// Applies while a response is arriving.
+    deadline_extension: Duration,
     preference: HolderPreference<'a>,
     random: fastrand::Rng,
     /// The prefix of `blob_ids` that has been requested.
@@ -160,6 +170,7 @@ impl<'a> Fetch<'a> {
             blob_ids: &blob_ids[..blob_ids.len().min(MAX_LIST_LENGTH)],
             max_bytes,
             attempt,
+            deadline_extension: Duration::ZERO,
             preference,
             random: reader.create_random_generator(),
             blobs: Vec::new(),
@@ -370,24 +381,17 @@ impl<'a> Fetch<'a> {
             && BTreeSet::from_iter(calls.map(|call| call.validator)).len() > max_faulty
     }
 
-    /// The attempt's deadline, unless a response is arriving over a slow link. Only its progress keeps
-    /// a request from being late after `MAX_HEDGE_DELAY`.
-    fn compute_deadline(&self) -> Instant {
+    /// Whether a response is arriving over a slow link. Only its progress keeps a request from being
+    /// late after `MAX_HEDGE_DELAY`.
+    fn is_response_arriving(&self) -> bool {
         let is_arriving = |call: &Call| !call.is_late && call.sent_at.elapsed() > MAX_HEDGE_DELAY;
-        if self.reader.is_timeout_strict
-            || !self.calls.values().any(is_arriving)
-            || self.blobs.iter().any(BlobFetch::is_draining)
-        {
-            return self.attempt.deadline;
-        }
-        let max_blob_bytes = self
-            .reader
-            .client
-            .network
-            .get_latest()
-            .parameters()
-            .max_blob_bytes;
-        self.attempt.deadline + Duration::from_secs(2 * max_blob_bytes / MIN_LINK_BYTES_PER_SECOND)
+        self.calls.values().any(is_arriving)
+    }
+
+    fn compute_deadline(&self) -> Instant {
+        let is_extended =
+            self.is_response_arriving() && !self.blobs.iter().any(BlobFetch::is_draining);
+        self.attempt.deadline + self.deadline_extension * u32::from(is_extended)
     }
 
     /// When `call` becomes late or, if it is late, is abandoned.

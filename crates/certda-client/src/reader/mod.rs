@@ -122,7 +122,6 @@ pub struct Reader {
     permit: Option<Arc<dyn Send + Sync>>,
     failure_signal: Option<Arc<Notify>>,
     job_class: JobClass,
-    is_timeout_strict: bool,
     pub(crate) subscription: SubscriptionSlot,
 }
 
@@ -142,7 +141,6 @@ impl Reader {
             permit: None,
             failure_signal: None,
             job_class: JobClass::Compute,
-            is_timeout_strict: false,
             subscription: SubscriptionSlot::default(),
         }
     }
@@ -181,14 +179,6 @@ impl Reader {
             permit: None,
             failure_signal: None,
             ..self.clone()
-        }
-    }
-
-    /// Ends a read at the timeout even while its fragments are arriving.
-    pub(crate) fn with_strict_timeout(self) -> Self {
-        Self {
-            is_timeout_strict: true,
-            ..self
         }
     }
 

@@ -123,7 +123,7 @@ impl Context {
     /// A reader whose next call ends by `deadline`.
     pub fn create_reader(&self, deadline: Instant) -> Reader {
         let timeout = deadline.saturating_duration_since(Instant::now());
-        Reader::new(self.client.clone().with_timeout(timeout)).with_strict_timeout()
+        Reader::new(self.client.clone().with_timeout(timeout))
     }
 
     /// The end of a check that precedes a write, and leaves it most of the time until `deadline`.

@@ -43,7 +43,9 @@ pub(super) async fn restore_blob(
         return Ok(());
     }
     let (reader, blob_ids) = (context.create_lookup_reader(deadline), [blob.blob_id()]);
-    if let [FetchOutcome::Fragments(_)] = reader.fetch_fragments(&blob_ids, 0, &[]).await[..] {
+    let fetch = reader.fetch_fragments(&blob_ids, 0, &[]);
+    let outcomes = tokio::time::timeout(reader.client().timeout, fetch).await;
+    if let Ok([FetchOutcome::Fragments(_)]) = outcomes.as_deref() {
         return Ok(());
     }
     let reservation =

@@ -3,7 +3,7 @@
 use crate::scripted_link::ScriptedLink;
 use crate::scripted_network::{ScriptedNetwork, TIMEOUT};
 use crate::scripted_validator::Behavior;
-use certda_client::{Auditor, AvailabilityOptions, ReplayItem, ReplayOptions};
+use certda_client::{Auditor, AvailabilityOptions, Reader, ReplayItem, ReplayOptions};
 use certda_core::{AppId, ValidatorIndex};
 use futures::StreamExt;
 use futures::future::{join_all, ready};
@@ -50,6 +50,12 @@ fn create_chain(network: &ScriptedNetwork, block_count: usize, block_bytes: usiz
     app_id
 }
 
+/// `TIMEOUT` is shorter than a large read takes on a narrow link.
+fn create_reader_with_default_timeout(network: &Arc<ScriptedNetwork>) -> Reader {
+    let client = network.create_reader().client().clone();
+    Reader::new(client.with_timeout(Duration::from_secs(30)))
+}
+
 async fn count_blocks(auditor: Auditor, app_id: AppId) -> usize {
     let items = auditor.replay_app(app_id, ReplayOptions::default());
     let is_block = |item: &_| ready(matches!(item, ReplayItem::Block { .. }));
@@ -57,16 +63,39 @@ async fn count_blocks(auditor: Auditor, app_id: AppId) -> usize {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_large_read_that_outlasts_the_timeout_downloads_its_blob_once() {
+async fn a_large_read_downloads_its_blob_once() {
     const SIZE: usize = 16 << 20;
-    assert!(SIZE as f64 / (10.0 * MEGABIT) > TIMEOUT.as_secs_f64());
     for validator_count in [4, 16, 100] {
         let network = ScriptedNetwork::new(validator_count);
         let (blob_id, bytes) = network.store_blob(AppId::ZERO, SIZE);
-        let read =
-            async { assert!(network.create_reader().get_blob(blob_id).await.unwrap() == bytes) };
+        let reader = create_reader_with_default_timeout(&network);
+        let read = async { assert!(reader.get_blob(blob_id).await.unwrap() == bytes) };
         check_link_use(&network, 10.0 * MEGABIT, SIZE, read).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_timeout_ends_a_read_that_is_still_arriving_but_no_replay() {
+    const SIZE: usize = 16 << 20;
+    assert!(SIZE as f64 / (10.0 * MEGABIT) > TIMEOUT.as_secs_f64());
+    let network = ScriptedNetwork::new(16);
+    let app_id = create_chain(&network, 1, SIZE);
+    start_link(&network, 10.0 * MEGABIT);
+    assert_eq!(
+        count_blocks(Auditor::new(network.create_reader(), 1), app_id).await,
+        1
+    );
+    let started_at = Instant::now();
+    let error = network
+        .create_reader()
+        .get_block(app_id, 0)
+        .await
+        .unwrap_err();
+    assert!(started_at.elapsed() <= TIMEOUT + Duration::from_millis(10));
+    assert!(
+        error.to_string().ends_with("needs a longer timeout"),
+        "{error}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -116,7 +145,7 @@ async fn a_read_awaits_the_connections_that_a_full_link_starves() {
         sleep(Duration::from_secs(6)).await;
         limit_validators(f64::INFINITY);
     };
-    let reader = network.create_reader();
+    let reader = create_reader_with_default_timeout(&network);
     let read = async {
         drop(
             tokio::join!(reader.get_blob(blob_id), end_starvation)
