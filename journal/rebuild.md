@@ -118,8 +118,8 @@ One wiped validator of 10 on two cores of its own, fragments of 15 KB, and 36,00
 | Phase | Time | The limit | What it waited for |
 |---|--:|--:|---|
 | Before the first comparison | 1.3 s | 0 | A fixed pause, which only a comparison that counts needs |
-| Certificates, and a third of the fragments | 3 s | 0.5 s, by the roofline above | Its own CPU: both cores were busy |
-| The other fragments | 3 s | 0.3 s of its CPU | The others, at 7,500 a second. It used half of its cores |
+| Certificates, and 40% of the fragments | 3 s | 0.5 s, by the roofline above | Its own CPU: it used 1.75 cores |
+| The other fragments | 3 s | 0.3 s of its CPU | The others, at 6,800 a second. It used 0.8 cores |
 
 In a second run, under the nominal load, that validator's CPU time went to certificates' signatures (at least 14%), lookups of certificate keys (15%), lookups of blobs (12%), sockets and TLS (10%), commits (5%) and checkpoints (4%).
 A fifth, on the background threads, could not be unwound; the flat profile has field arithmetic there. The keys cost so much because each of six or more exchanges lists all of them.
