@@ -17,4 +17,4 @@ During a recovery it also waits for 2f + 1 answers, which the full pass needs an
 **What remains.** The date can still be false if fewer than f + 1 of the answering peers agree, or for an app's last expired state below its head. A peer confirms that one with any state of at least its sequence,
 so the timestamps cannot be compared. Storing such a copy as undated needs a stored flag, and was not built.
 
-**Test.** `a_new_seat_takes_no_forged_timestamp_for_an_expired_head`.
+**Tests.** `a_new_seat_takes_no_forged_timestamp_for_an_expired_head`, and `known_issue_a_new_seat_takes_no_forged_timestamp_for_an_expired_state_below_the_head`, where the date is 7 s late.

@@ -151,6 +151,12 @@ impl Forger {
     }
 
     pub fn edit_response(&self, request: &Request, response: &mut Response) {
+        if self.world.scenario.has_forged_expired_states {
+            if let Response::States(answer) = response {
+                self.forge_times(&mut answer.last_expired);
+            }
+            return;
+        }
         let has_inventory = !self.inventory.lock().is_empty();
         match (request, response) {
             (_, Response::Apps(page) | Response::AppsWithIntents { page, .. }) => {

@@ -77,6 +77,8 @@ pub(super) struct Scenario {
     pub has_leaked_keys: bool,
     /// They sign true states again with other timestamps and epochs, instead of forging heads.
     pub has_forged_times: bool,
+    /// They forge only the times of each app's last expired state, so that peers complete their comparisons with them.
+    pub has_forged_expired_states: bool,
     pub has_retention_changes: bool,
     /// Every honest seat is replaced after the faults, within the retention of the apps' blocks.
     pub has_seat_turnover: bool,
@@ -177,6 +179,7 @@ impl Scenario {
             has_epoch_changes: false,
             has_leaked_keys: false,
             has_forged_times: false,
+            has_forged_expired_states: false,
             has_retention_changes: false,
             has_seat_turnover: false,
         }

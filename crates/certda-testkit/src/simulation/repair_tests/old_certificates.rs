@@ -429,3 +429,55 @@ async fn a_new_seat_takes_no_forged_timestamp_for_an_expired_head() {
     }
     finish_test(&world);
 }
+
+/// Any expired state of at least its sequence confirms the liar's copy, so no timestamps are compared.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an expired state has a forged timestamp")]
+async fn known_issue_a_new_seat_takes_no_forged_timestamp_for_an_expired_state_below_the_head() {
+    let retention = Duration::from_secs(600);
+    let world = start_epoch_network(|scenario| {
+        (scenario.byzantine).insert(LIAR, vec![ValidatorBehavior::SignEverything]);
+        (scenario.has_leaked_keys, scenario.has_forged_expired_states) = (true, true);
+        scenario.parameters.retention = Some(retention);
+    })
+    .await;
+    let (seats, mut states) = ([V0, V1, V2, LIAR], Vec::new());
+    let certify_successor = async |app: &ScriptedApp, previous: Option<&Certificate>| {
+        let previous = previous.and_then(|state| state.subject.state_header());
+        let chain = app.create_chain(previous, 1, 1.0);
+        let state = app.propose_chain(&chain, &seats).await.remove(0).unwrap();
+        app.submit_certificate(&state, &seats).await;
+        state
+    };
+    for _ in 0..10 {
+        let app = create_app(&world);
+        states.push((certify_successor(&app, None).await, app));
+    }
+    sleep(2 * retention).await;
+    for (state, app) in &states {
+        certify_successor(app, Some(state)).await;
+    }
+    make_epoch_old(&world).await;
+    // The copy of the first peer that is asked is taken.
+    for _ in 0..10 {
+        change_epoch(&world, &[(V0, SeatEvent::Replacement)]).await;
+        wait_for_recovery(&world, V0).await;
+        for (state, _) in &states {
+            let request = Request::GetStates {
+                app_id: state.subject.app_id(),
+                from: 0,
+                count: 1,
+            };
+            let Some(Response::States(answer)) = query_target(&world, request).await else {
+                panic!("the new seat does not answer");
+            };
+            let stored = answer.last_expired.unwrap();
+            assert_eq!(stored.subject, state.subject);
+            assert_eq!(
+                stored.timestamp, state.timestamp,
+                "known issue: an expired state has a forged timestamp"
+            );
+        }
+    }
+    finish_test(&world);
+}
