@@ -229,8 +229,35 @@ fn a_later_run_does_not_move_the_start_of_an_export() {
         0
     );
     post_blocks(&workspace, 1..3);
-    workspace.run_json(&format!("{replay} --since 1ms --output-dir export"));
+    let later_replay = format!("{replay} --since 1ms --output-dir export");
+    // A run that reaches no quorum keeps the recorded start too.
+    workspace.run_json("localnet pause --dir net 0 1");
+    run_lines(&workspace, &format!("{later_replay} --timeout 100ms"), 3);
+    workspace.run_json("localnet resume --dir net 0 1");
+    workspace.run_json(&later_replay);
     assert_verified_range(&workspace, "export", 1, 2);
+}
+
+#[test]
+fn a_later_run_lowers_the_start_of_an_export_without_a_block() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    let app = format!("--app-id {}", workspace.get_app_id());
+    post_blocks(&workspace, 0..3);
+    // The selection of the first run, the flags of the second, and the expected start.
+    let cases = [
+        (app.as_str(), format!("{app} --from 1"), 1),
+        (app.as_str(), format!("{app} --since 1h"), 0),
+        (app.as_str(), "--all --from 2".to_owned(), 2),
+        ("--all", format!("{app} --from 1"), 1),
+        ("--all", "--all".to_owned(), 0),
+    ];
+    for (index, (selection, flags, first_sequence)) in cases.into_iter().enumerate() {
+        let directory = format!("export-{index}");
+        let replay = format!("audit replay --output-dir {directory}");
+        workspace.run_json(&format!("{replay} {selection} --from 3"));
+        workspace.run_json(&format!("{replay} {flags}"));
+        assert_verified_range(&workspace, &directory, first_sequence, 2);
+    }
 }
 
 #[test]
