@@ -41,6 +41,7 @@ The correct validators are a quorum of reports, so the retry after a withdrawal 
 
 **Cost.** Each amendment takes one more sync and one poll of all seats on each validator. `Commit` waits for that poll, and answers `Done` if it fails.
 The stored flag `is_recovering` has a third value, and earlier values read as before. Where the epoch forked, it can now stall instead, if V0 locks on A and L withholds both the certificate for B and its votes.
+No withdrawal or retry ends that (`known_issue_a_decision_against_a_higher_lock_blocks_no_retry`).
 
 **What remains.** If V1 or V2 loses its disk again after committing B, while L still hides that certificate, it forgets the decision, and A can be certified too.
 A fix needs signed reports, so that a decision has a proof, stored at a quorum before the commit. That is a new stored certificate and a further round, and was not built.

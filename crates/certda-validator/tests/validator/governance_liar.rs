@@ -296,8 +296,7 @@ async fn a_retry_of_a_withheld_lock_is_refused_and_one_of_the_refusers_lock_succ
 
 /// Validator 1 approves a draft while all clocks are ahead, loses its disk, and commits a rival with
 /// validator 2. The liar then reveals the first draft's prepare certificate, whose attempt is higher.
-/// Returns the number of amendments that it has certified.
-async fn count_amendments_after_clock_error(has_second_loss: bool) -> usize {
+async fn reveal_draft_after_clock_error(has_second_loss: bool) -> (Cluster, Liar) {
     let mut liar = Liar::default();
     let approve = async |cluster: &Cluster, draft: &Draft| {
         approve_draft(cluster, draft, &[0, 1]).await;
@@ -321,17 +320,49 @@ async fn count_amendments_after_clock_error(has_second_loss: bool) -> usize {
         false => crash_all(&mut cluster).await,
     }
     liar.collect_commits(&cluster, 0, &CORRECT_INDEXES).await;
-    liar.certified.len()
+    (cluster, liar)
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_forgotten_approval_from_a_clock_error_certifies_no_second_amendment() {
-    assert_eq!(count_amendments_after_clock_error(false).await, 1);
+    let (_cluster, liar) = reveal_draft_after_clock_error(false).await;
+    assert_eq!(liar.certified.len(), 1);
+}
+
+/// Validator 0 is locked on the first draft, and validators 1 and 2 have decided on its rival.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: neither amendment passes")]
+async fn known_issue_a_decision_against_a_higher_lock_blocks_no_retry() {
+    let (cluster, liar) = reveal_draft_after_clock_error(false).await;
+    set_responses(&cluster, &liar, true);
+    sleep(
+        liar.prepared[0]
+            .attempt()
+            .duration_since(cluster.get_time()),
+    )
+    .await;
+    for prepared in &liar.prepared {
+        for index in CORRECT_INDEXES {
+            send_as(&cluster, index, index, Request::Withdraw).await;
+        }
+        sleep(RETRY_PERIOD).await;
+        let retry = Draft {
+            amendment: prepared.amendment.clone(),
+            attempt: cluster.get_time(),
+        };
+        for index in CORRECT_INDEXES {
+            send_as(&cluster, index, index, create_approval(&retry)).await;
+        }
+        sleep(RETRY_PERIOD).await;
+    }
+    let epoch = cluster.nodes[&0].validator.get_status().epoch;
+    assert_ne!(epoch, Epoch::FIRST, "known issue: neither amendment passes");
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: two amendments are certified")]
 async fn known_issue_two_lost_disks_after_a_clock_error_certify_no_second_amendment() {
-    let count = count_amendments_after_clock_error(true).await;
+    let (_cluster, liar) = reveal_draft_after_clock_error(true).await;
+    let count = liar.certified.len();
     assert_eq!(count, 1, "known issue: two amendments are certified");
 }
