@@ -86,6 +86,21 @@ So one pair of runs on these machines shows nothing about the tail, and the gain
 
 No other item has 2%. A capacity of 1.35 times would take a quarter off all of this, so nothing was tried here.
 
+## One shared disk
+
+With 100 validators on one virtual disk, writes stall after about 16 s at nominal load. Simultaneous checkpoints were suspected. `4991db9` and `d0640d8b` ran in turn on an idle machine with 32 cores, for 30 s each.
+After each run, 100 `dd` processes wrote to the same disk for 18 s, with `oflag=direct,dsync`. One run of `4991db9` did not start its load.
+
+| | MB/s at first | When the rate fell | MB/s then |
+|---|--:|---|--:|
+| The validators, three runs on a quiet host | 600 | After 16 s, or about 10 GB | 405 to 571 |
+| The validators, two runs on a busy host | 600 | After 4 and 7 s | 222 to 463 |
+| `dd`, four runs | 700 to 840 | After 12 s, or about 9 GB | 297 to 621 |
+| `dd`, two runs | 700 to 820 | Hardly | 642 to 706 |
+
+The disk slows down after the same amount without certda, and the validators' writes then wait up to 115 ms each in it. So the disk explains the stall, although a checkpoint falls into the same seconds.
+The validators write 600 MB/s to store 490, since each commit writes its last 4 KiB again. That is inherent in syncing a part of a block, and shrinks as batches grow.
+
 ## After the changes
 
 The question for these runs: do the [queue reports](queue-reports.md) and the changes to repair hold at the full size, where the queue is in the network, in turn with release 0.3.0?

@@ -22,6 +22,6 @@ certified writes, so one pause refuses nothing, and an app that never waits is n
 The third row certified none of the blocks after its first 5 s: the limit had never fallen, so each app sent its backlog at once.
 
 **Open.** At nominal load with 100 validators on one disk, latency rose after 14 to 16 s. Ten validators with the same load each showed no such step and no failed write, in one
-run of 40 s on a disk (p99 8.1 s) and one in memory (0.85 s). A validator reaches the checkpoint threshold of 64 MiB after about 14 s, and all do so together, but that cause is not shown.
+run of 40 s on a disk (p99 8.1 s) and one in memory (0.85 s). A validator reaches the checkpoint threshold of 64 MiB after about 14 s, and all do so together, but [the disk alone explains the stall](../time-at-the-limits.md#one-shared-disk).
 
 **Tests.** `behind_a_long_queue_a_block_is_certified_in_time_or_refused_unsent`, `a_backlog_starts_gradually_after_a_single_slow_write`.
