@@ -1,5 +1,7 @@
 # Many clients behind one queue
 
+[Queue reports](queue-reports.md) have replaced the backoff that is described here.
+
 ## Problem
 
 On [100 machines](where-the-time-goes.md#at-the-limits) the goodput fell to a tenth when the queue was in the network. The [congestion window](writer-window.md#one-congestion-window-for-each-client)

@@ -130,9 +130,7 @@ at least doubles with each round trip in which it is full. It shrinks when that 
 takes over a fifth of the timeout (two fifths on a steady path), and it halves when more than `f` validators answer `Overloaded`.
 An app below its equal share goes first. **Give apps behind one uplink the same `Client`**, since separate ones take each other's queue for distance.
 
-An app starts probing after two uploads in a row that took over an eighth of the timeout, or after one that at most `f` validators answered within a third of it. It then has one upload in flight,
-and sends a ping before each. While pings show a queue in which an upload would take over a twelfth of the timeout, the app backs off at random, and its calls return `Overloaded`.
-Each fast ping takes a third off the backoff, until the probing ends.
+Where one upload of each app is too much, [a pause](queue-reports.md) follows each upload. It has replaced the probes and their backoff.
 
 A block's confirmation is delayed by at most 25 ms, unless validators are queueing, and only while the last answers have recently come within that time.
 While its quota delays it, a writer asks the validators for a later grant every 10 s.

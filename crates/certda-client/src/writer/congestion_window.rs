@@ -308,3 +308,24 @@ impl Drop for WindowPermit {
         self.window.start_waiters(state);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_latency_that_spans_an_outage_does_not_enter_the_estimate() {
+        let (window, round_trip) = (CongestionWindow::default(), Duration::from_millis(10));
+        let request = WriteRequest {
+            app_id: AppId([0; 32]),
+            upload_bytes: Some(1000),
+            timeout: Duration::from_secs(30),
+        };
+        for latency in [round_trip, Duration::from_secs(27)] {
+            let permit = window.acquire_permit(request).await;
+            tokio::time::advance(latency).await;
+            permit.record_quorum();
+            assert_eq!(window.get_latency().mean, round_trip);
+        }
+    }
+}

@@ -153,21 +153,6 @@ async fn calls_that_wait_in_an_outage_do_not_report_an_overload() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_outage_does_not_enter_the_estimate_that_refuses_calls() {
-    let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster).await;
-    let resumes_at = Instant::now() + TIMEOUT * 9 / 10;
-    cluster.map_validators(ALL, |validator| validator.busy_until = resumes_at);
-    let post_blobs =
-        |numbers: Range<u8>| join_all(numbers.map(|own| writer.post_blob(create_block(own))));
-    assert!(post_blobs(1..30).await.iter().all(Result::is_ok));
-    cluster.set_round_trip(SECOND / 2);
-    for result in post_blobs(30..40).await {
-        result.unwrap();
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_fragment_is_not_repeated_while_its_validator_is_unreachable() {
     let cluster = Cluster::new();
     let writer = cluster.start_writer().await;
