@@ -11,5 +11,5 @@ Never preempting a range before the end of a frame was rejected: a client at 64 
 
 **Cost.** While memory is short, a slow client's block is read again for each turn. The connection is still closed if that read fails, or returns another proof of an invalid encoding.
 
-**Test.** `a_range_that_is_preempted_within_a_frame_continues_there`. On a narrow link, `concurrent_replays_of_one_reader_share_a_narrow_link` covers the shared read-ahead, and no test covers the budget of the gateway.
+**Test.** `a_range_that_is_preempted_within_a_frame_continues_there` and `eight_ranges_wait_for_slow_validators_without_preempting_each_other`. On a narrow link, `concurrent_replays_of_one_reader_share_a_narrow_link` covers the shared read-ahead.
 In the independent test's scripts, the six readers get all their blocks in 27 s, and the eight get 10.8 of 12 MB/s.

@@ -103,24 +103,7 @@ pub async fn start_range_download(
     to: Option<u64>,
 ) -> Result<Body, ApiError> {
     let (sender, mut chunks) = mpsc::channel(1);
-    let download = RangeDownload {
-        max_blob_bytes: MAX_SMALL_BODY_BYTES.min(context.get_max_blob_bytes()),
-        context,
-        source,
-        app_id,
-        options: ReplayOptions {
-            from,
-            to,
-            stop_at_head: true,
-            ..ReplayOptions::default()
-        },
-        chunk: Vec::new(),
-        chunk_reservation: None,
-        has_frame: false,
-        payload_offset: 0,
-        suspended_frame: None,
-        sender: sender.clone(),
-    };
+    let download = RangeDownload::new(context, source, app_id, from, to, sender.clone());
     tokio::spawn(async move {
         tokio::select! {
             biased;
@@ -137,6 +120,34 @@ pub async fn start_range_download(
 }
 
 impl RangeDownload {
+    fn new(
+        context: Arc<GatewayContext>,
+        source: ConnectionOwner,
+        app_id: AppId,
+        from: u64,
+        to: Option<u64>,
+        sender: mpsc::Sender<Result<Bytes, ApiError>>,
+    ) -> Self {
+        Self {
+            max_blob_bytes: MAX_SMALL_BODY_BYTES.min(context.get_max_blob_bytes()),
+            context,
+            source,
+            app_id,
+            options: ReplayOptions {
+                from,
+                to,
+                stop_at_head: true,
+                ..ReplayOptions::default()
+            },
+            chunk: Vec::new(),
+            chunk_reservation: None,
+            has_frame: false,
+            payload_offset: 0,
+            suspended_frame: None,
+            sender,
+        }
+    }
+
     async fn send_range(mut self) {
         let result = match self.run_turns().await {
             _ if self.suspended_frame.is_some() => Err(Stop::Disconnected),
@@ -291,7 +302,9 @@ impl RangeDownload {
         tokio::select! {
             biased;
             result = self.write_payload(&payload) => result?,
-            () = deadline => {
+            // A frame whose last byte is in the chunk is complete. If an empty one were suspended, it
+            // would match the item of later blocks that have expired meanwhile, and so skip those.
+            () = deadline => if self.payload_offset < payload.len() {
                 self.raise_max_blob_bytes(payload.len() as u64);
                 self.suspended_frame = Some(SuspendedFrame::new(&payload));
                 return Ok(FrameProgress::Suspended);
@@ -365,5 +378,49 @@ fn describe_replay_error(error: ReplayError) -> ApiError {
     match error {
         ReplayError::Read { cause, .. } => cause.into(),
         ReplayError::BrokenLink(link) => Reason::Internal.with_message(link),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::GatewayConfig;
+    use certda_client::Client;
+    use certda_core::testing::{certify_statement, create_network_with_retention};
+    use certda_core::{BlobId, StateHeader, StateRoot, Subject, Timestamp};
+    use std::future::{pending, ready};
+
+    /// The client stalls in empty blocks, a turn ends, and all later blocks expire before the next.
+    #[tokio::test]
+    async fn blocks_that_expire_after_a_preempted_empty_block_get_their_frame() {
+        const LAST_SEQUENCE: u64 = 100_000;
+        let network = create_network_with_retention(4, None);
+        let context = GatewayContext::new(Client::new(network.clone()), &GatewayConfig::default());
+        let (context, (sender, mut chunks)) = (Arc::new(context.unwrap()), mpsc::channel(1));
+        let source = ConnectionOwner::from_source([127, 0, 0, 1].into());
+        let mut download = RangeDownload::new(context, source, AppId::ZERO, 0, None, sender);
+        let header = StateHeader::new_successor(AppId::ZERO, None, BlobId::ZERO, StateRoot::ZERO);
+        let certify_state = |sequence| {
+            let subject = Subject::State(StateHeader { sequence, ..header });
+            certify_statement(&network, subject, Timestamp(1))
+        };
+
+        // The header of block 0 fills the chunk, and the client has not taken the previous one.
+        download.sender.try_send(Ok(Bytes::new())).unwrap();
+        download.chunk = vec![0; CHUNK_BYTES - 1];
+        let (certificate, bytes) = (certify_state(0), Bytes::new());
+        let block = ReplayItem::Block { certificate, bytes };
+        assert!(download.write_item(block, ready(())).await.is_ok());
+        chunks.recv().await.unwrap().unwrap();
+        assert!(download.send_chunk().await.is_ok());
+
+        let expired = ReplayItem::Expired {
+            first_sequence: download.options.from,
+            last_sequence: LAST_SEQUENCE,
+            certificate: certify_state(LAST_SEQUENCE),
+        };
+        assert!(download.write_item(expired, pending()).await.is_ok());
+        let expected_start = certda_core::encode(&(FrameKind::Expired as u8, LAST_SEQUENCE));
+        assert!(download.chunk.starts_with(&expected_start));
     }
 }

@@ -1,6 +1,9 @@
 //! Ranges of blocks that compete for the read budget.
 
 use crate::support::*;
+use futures::future::join_all;
+use std::time::Duration;
+use tokio::time::sleep;
 
 const FRAME_HEADER_BYTES: usize = 17;
 
@@ -31,4 +34,26 @@ async fn a_range_that_is_preempted_within_a_frame_continues_there() {
     assert_eq!(response.status(), 200);
     wait_for_status(|| gateway.get("/v1/apps/{app}/blocks/0"), 200).await;
     check_frames(&response.bytes().await.unwrap(), &blocks);
+}
+
+/// Each range waits longer for its first block than a preemption takes, as on a narrow link. The budget
+/// holds less than the full read-ahead of eight ranges.
+#[tokio::test]
+async fn eight_ranges_wait_for_slow_validators_without_preempting_each_other() {
+    let network = TestNetwork::start();
+    let options = "--app-dir apps/app-0 --max-buffered 128MiB --timeout 2m";
+    let gateway = network.start_gateway(options).await;
+    let blocks = [generate_bytes(512 << 10), generate_bytes(100)];
+    for (block, sequence) in blocks.iter().zip(0..) {
+        expect_json(gateway.put_block(sequence, block)).await;
+    }
+    network.run_localnet("pause 0-3");
+    let downloads = [(); 8].map(|()| expect_bytes(gateway.get("/v1/apps/{app}/blocks")));
+    let resumption = async {
+        sleep(Duration::from_secs(4)).await;
+        network.run_localnet("resume 0-3");
+    };
+    for body in tokio::join!(join_all(downloads), resumption).0 {
+        check_frames(&body, &blocks);
+    }
 }
