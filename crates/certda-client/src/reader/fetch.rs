@@ -32,8 +32,8 @@ const SLOW_LINK_TIMEOUT_FACTOR: u32 = 8;
 /// How long an attempt that cannot succeed still collects fragments for the next. Those from
 /// overloaded validators arrive just after the refusals of the others.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
-/// In a batch, fragments that are arriving at the deadline are awaited for as long as two of the largest blobs
-/// take at this rate, which is 10 Mbit/s.
+/// In a batch, fragments that are arriving at the deadline are awaited for as long as two of the largest
+/// blobs take at this rate, which is 10 Mbit/s.
 pub(crate) const MIN_LINK_BYTES_PER_SECOND: u64 = 1_250_000;
 
 impl Reader {
@@ -370,7 +370,8 @@ impl<'a> Fetch<'a> {
             let mut calls = std::mem::take(&mut self.calls);
             (calls.values_mut()).for_each(|call| self.update_progress(call, now));
             self.calls = calls;
-            self.hedge_timer.finish_interval(now);
+            let deadline = self.attempt.deadline + self.deadline_extension;
+            self.hedge_timer.finish_interval(now, deadline);
         }
     }
 
@@ -399,6 +400,9 @@ impl<'a> Fetch<'a> {
         let hedge_at = (self.hedge_timer).compute_hedge_time(call.sent_at, &call.progress);
         let max_faulty = self.reader.client.network.thresholds().max_faulty();
         match call.is_late {
+            false if self.hedge_timer.is_deadline_at_risk() => {
+                hedge_at.min(call.sent_at + MAX_HEDGE_DELAY)
+            }
             false => hedge_at,
             true if self.calls.len() <= max_faulty => hedge_at + self.attempt.straggler_timeout,
             true => hedge_at + self.attempt.straggler_timeout * SLOW_LINK_TIMEOUT_FACTOR,

@@ -5,6 +5,8 @@
 //! The latencies up to then are therefore at most a correct validator's, and bound the wait for the rest.
 //! The rate up to then is the link's. While the rest keep it, the link is full: it starves some
 //! connections for many seconds, and a further request would gain nothing.
+//! If the rest together are too slow for the deadline, further requests can lose nothing, so no rate
+//! excuses a delay any more.
 
 use super::ranking::MAX_HEDGE_DELAY;
 use std::time::Duration;
@@ -72,9 +74,15 @@ pub(super) struct HedgeTimer {
     /// The sums of the intervals in which a correct validator was awaited.
     measured_bytes: u64,
     measured_duration: Duration,
+    /// The bytes of all intervals.
+    total_bytes: u64,
+    /// The end of the first interval without a correct validator, which has the last bytes of one,
+    /// and `total_bytes` then.
+    rest_start: Option<(Instant, u64)>,
     interval_bytes: u64,
     interval_start: Instant,
     is_link_full: bool,
+    is_deadline_at_risk: bool,
     /// Whether more than `f` validators have a request that is not late.
     pub is_correct_validator_awaited: bool,
 }
@@ -88,15 +96,23 @@ impl HedgeTimer {
             correct_latency: Duration::ZERO,
             measured_bytes: 0,
             measured_duration: Duration::ZERO,
+            total_bytes: 0,
+            rest_start: None,
             interval_bytes: 0,
             interval_start: Instant::now(),
             is_link_full: false,
+            is_deadline_at_risk: false,
             is_correct_validator_awaited: false,
         }
     }
 
     pub fn is_link_full(&self) -> bool {
         self.is_link_full
+    }
+
+    /// Stays true, since replacements can be slow too.
+    pub fn is_deadline_at_risk(&self) -> bool {
+        self.is_deadline_at_risk
     }
 
     pub fn get_interval_end(&self) -> Instant {
@@ -108,12 +124,17 @@ impl HedgeTimer {
     }
 
     /// Follows `record_bytes` for every awaited request.
-    pub fn finish_interval(&mut self, now: Instant) {
+    pub fn finish_interval(&mut self, now: Instant, deadline: Instant) {
         let byte_count = std::mem::take(&mut self.interval_bytes);
         let duration = now - std::mem::replace(&mut self.interval_start, now);
+        self.total_bytes += byte_count;
         if self.is_correct_validator_awaited {
             self.measured_bytes += byte_count;
             self.measured_duration += duration;
+            self.rest_start = None;
+        } else {
+            self.rest_start.get_or_insert((now, self.total_bytes));
+            self.is_deadline_at_risk |= self.is_rest_too_slow(now, deadline);
         }
         let expected_bytes =
             self.measured_bytes as f64 * duration.div_duration_f64(self.measured_duration);
@@ -146,6 +167,24 @@ impl HedgeTimer {
         }
         let peer_delay = self.compute_peer_delay(progress).unwrap_or(max_delay);
         sent_at + peer_delay.min(max_delay).min(silence_delay)
+    }
+
+    /// Whether the `f` or fewer awaited validators would miss `deadline` at their combined rate, while
+    /// a correct one can still meet it.
+    fn is_rest_too_slow(&self, now: Instant, deadline: Instant) -> bool {
+        let (Some((started_at, initial_bytes)), Some(&(latency, response_bytes))) =
+            (self.rest_start, self.samples.get(self.samples.len() / 2))
+        else {
+            return false;
+        };
+        let (duration, free_duration) = (now - started_at, deadline.saturating_duration_since(now));
+        let missing_bytes =
+            (response_bytes * self.data_fragment_count as u64).saturating_sub(self.total_bytes);
+        let expected_bytes = (self.total_bytes - initial_bytes) as f64
+            * (free_duration.saturating_sub(RATE_INTERVAL)).div_duration_f64(duration);
+        duration >= MAX_HEDGE_DELAY
+            && latency < free_duration
+            && expected_bytes < missing_bytes as f64
     }
 
     fn is_link_crowded(&self) -> bool {

@@ -191,3 +191,76 @@ async fn an_availability_audit_counts_the_holders_that_share_a_narrow_link() {
     // The 15 validators' fragments take 21 s.
     assert!(started_at.elapsed() < Duration::from_secs(50));
 }
+
+/// The validators' uplinks are the limit: a fragment takes 8 s, and `slow_seconds` from `f` of them.
+/// Returns the longest of four reads, each with other slow validators.
+async fn measure_reads_from_slow_validators(validator_count: u8, slow_seconds: f64) -> Duration {
+    const SIZE: u32 = 8 << 20;
+    let network = ScriptedNetwork::new(validator_count);
+    let validator_count = u16::from(validator_count);
+    let max_faulty = (validator_count - 1) / 3;
+    let (blob_id, _) = network.store_blob(AppId::ZERO, SIZE as usize);
+    let fragment_bytes = f64::from(SIZE) / f64::from(max_faulty + 1);
+    let (link, mut max_duration) = (start_link(&network, 1000.0 * MEGABIT), Duration::ZERO);
+    for first_slow_index in (0..4).map(|quarter| quarter * validator_count / 4) {
+        for offset in 0..validator_count {
+            let seconds = if offset < max_faulty {
+                slow_seconds
+            } else {
+                8.0
+            };
+            let validator = ValidatorIndex((first_slow_index + offset) % validator_count);
+            link.limit_validator(validator, fragment_bytes / seconds);
+        }
+        let (reader, started_at) = (create_reader_with_default_timeout(&network), Instant::now());
+        reader.get_blob(blob_id).await.unwrap();
+        max_duration = max_duration.max(started_at.elapsed());
+        // The abandoned responses end.
+        sleep(Duration::from_secs_f64(slow_seconds)).await;
+    }
+    max_duration
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_validators_are_replaced_before_they_make_a_read_time_out() {
+    for validator_count in [4, 16, 100] {
+        let duration = measure_reads_from_slow_validators(validator_count, 36.0).await;
+        assert!(
+            duration < Duration::from_secs(25),
+            "{validator_count} validators: {duration:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: slow validators are awaited while they meet the deadline")]
+async fn known_issue_slow_validators_at_most_double_a_large_read() {
+    let duration = measure_reads_from_slow_validators(4, 28.0).await;
+    assert!(
+        duration < Duration::from_secs(20),
+        "known issue: slow validators are awaited while they meet the deadline: {duration:?}"
+    );
+}
+
+/// The auditor's buffer holds the whole chain.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the read-ahead stays small with round trips above 1 s")]
+async fn known_issue_a_replay_reads_far_ahead_of_validators_that_answer_late() {
+    const BLOCK_COUNT: usize = 600;
+    let network = ScriptedNetwork::new(4);
+    let app_id = create_chain(&network, BLOCK_COUNT, 16 << 10);
+    let round_trip = Duration::from_millis(1800);
+    network.set_behavior(0..4, Behavior::Distant { round_trip });
+    start_link(&network, 1000.0 * MEGABIT);
+    let reader = create_reader_with_default_timeout(&network);
+    let started_at = Instant::now();
+    assert_eq!(
+        count_blocks(Auditor::new(reader, 6), app_id).await,
+        BLOCK_COUNT
+    );
+    let duration = started_at.elapsed();
+    assert!(
+        duration < 20 * round_trip,
+        "known issue: the read-ahead stays small with round trips above 1 s: {duration:?}"
+    );
+}
