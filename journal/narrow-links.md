@@ -53,8 +53,8 @@ In the simulation, where 4 validators and the client share one link of 10 Mbit/s
 |---|---|
 | A takeover of a block of 2 MiB that `k` validators hold, and the next post | 17 s |
 | A completion of that block | 8 s |
-| Reading an invalid encoding of 1 MiB, and certifying it | 7 to 10 s in ten runs. One run of an earlier build took over 30 s, for an unknown reason |
-| The same with 4 MiB | 29 to 39 s in four runs. In a fifth, a read just after the certificate failed |
+| Reading an invalid encoding of 1 MiB, and certifying it | 7 to 10 s. One call does not suffice, since the simulation's clients have a timeout of 6 s |
+| The same with 4 MiB | 29 to 39 s. A read just after the certificate takes 6.7 s, and so needs a longer timeout too |
 
 A read of 4 MiB from 16 validators beside 5 silent or trickling liars, in virtual time, took 3.9 to 4.2 s on average at 10 Mbit/s. With the byte counts turned off, which restores the fixed delay, it took 5.2 to 5.6 s. At 50 and 500 Mbit/s the two are equal.
 
