@@ -202,6 +202,14 @@ impl Pacer {
             {
                 return *self = Self::default();
             }
+            // Two probes have met no queue, so the uploads are slow for another cause, such as syncs.
+            Some(previous)
+                if self.pause.is_zero()
+                    && previous.max(latency) <= probe.min_latency + IDLE_QUEUE_TIME
+                    && queue_time <= IDLE_QUEUE_TIME =>
+            {
+                return *self = Self::default();
+            }
             _ => self.update_pause(scaled_time.max(slow_time)),
         }
         match queue_time > timeout / MAX_QUEUE_DIVISOR {
@@ -259,6 +267,25 @@ mod tests {
                 assert_eq!(!pacer.pause.is_zero(), expected);
             }
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_uploads_stop_limiting_the_app_once_two_probes_have_met_no_queue() {
+        let mut pacer = Pacer::default();
+        let probe = Probe {
+            latency: MILLISECOND,
+            min_latency: MILLISECOND,
+            queue_time: Duration::ZERO,
+        };
+        // Only the first upload exceeds a third of the timeout.
+        for (latency_ms, expects_limit) in [(2000, true), (1000, false)] {
+            run_upload(&mut pacer, latency_ms, 0).await;
+            assert!(pacer.get_schedule().needs_probe);
+            pacer.record_probe(probe, TIMEOUT);
+            assert_eq!(pacer.is_active(), expects_limit);
+        }
+        run_upload(&mut pacer, 1000, 0).await;
+        assert!(!pacer.is_active());
     }
 
     #[tokio::test(start_paused = true)]
