@@ -65,3 +65,6 @@ That limit matters only with more than 13 validators behind a narrow link, which
 - **A completion that asks only `k` holders** instead of all. It moved 160 instead of 192 MiB with slow syncs, but took 73 s instead of 52 when all links were narrow. We did not find out why, and did not keep it.
 - **If every validator has 10 Mbit/s,** a repairer is silent for 13 s while it reads a blob of 24 MiB. The requester moves on to `f` more, their reads share the holders' uplinks and time out, and it decodes the blob itself.
   The repair ends, after six times the necessary traffic. A repairer would have to report the progress of its read, which a liar can fake. `known_issue_a_blob_is_decoded_once_although_all_repairers_have_narrow_links` shows it.
+- **A slow repairer keeps its batch** if the requester has seen no faster sender, since a lone sender's rate counts as the link's. An independent test put one of four validators behind an uplink of 1 Mbit/s. A blob of 4 MiB from it was not repaired within 12 s, and had taken 3 s before this design.
+  By reading, a liar that moves 16 KiB/s keeps a batch until its request times out: after 9 minutes with 100 validators, and 2.6 hours with 4. A second request would tell whose link is full, at the price of a duplicate where it is the requester's.
+  `known_issue_a_repairer_with_a_slow_uplink_is_replaced_while_the_own_link_is_idle` shows it.

@@ -9,12 +9,14 @@ use crate::simulation::epochs::SeatEvent;
 const LINK_BYTES_PER_SECOND: u32 = 1_250_000;
 
 /// Its connections take turns with one TLS record each.
+fn create_link(bytes_per_second: u32) -> Bottleneck {
+    let mut link = Bottleneck::new(bytes_per_second, Duration::from_secs(60));
+    link.turn_bytes = 16 << 10;
+    link
+}
+
 fn limit_link(world: &World, host: usize, bytes_per_second: u32) {
-    let [uplink, downlink] = [(); 2].map(|()| {
-        let mut link = Bottleneck::new(bytes_per_second, Duration::from_secs(60));
-        link.turn_bytes = 16 << 10;
-        link
-    });
+    let [uplink, downlink] = [bytes_per_second; 2].map(create_link);
     world.set_host_link(host, uplink, downlink);
 }
 
@@ -189,6 +191,37 @@ async fn known_issue_a_blob_is_decoded_once_although_all_repairers_have_narrow_l
         received_mib <= 80,
         "known issue: repairers with narrow links repeat each other's work: {received_mib} MiB"
     );
+}
+
+/// One of four validators sends 1 Mbit/s, so a fragment of 2 MiB takes 17 s from there. It is the first
+/// repairer of some of the blobs, which `TARGET` misses one at a time.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a slow repairer keeps its batch")]
+async fn known_issue_a_repairer_with_a_slow_uplink_is_replaced_while_the_own_link_is_idle() {
+    let world = start_custom_network(4, &[], None).await;
+    let set_uplink_rate = |bytes_per_second| {
+        let [uplink, downlink] = [bytes_per_second, 100 * LINK_BYTES_PER_SECOND].map(create_link);
+        world.set_host_link((TARGET.to_usize() + 1) % 4, uplink, downlink);
+    };
+    for trial in 0..48 {
+        set_uplink_rate(100 * LINK_BYTES_PER_SECOND);
+        (world.cluster.lock().get_node(TARGET)).stop_for(Duration::from_secs(15));
+        post_history(&world, &[(1, (4 << 20) + trial)]).await;
+        set_uplink_rate(LINK_BYTES_PER_SECOND / 10);
+        let wait_for_repairs = async |count| {
+            let is_met =
+                || get_status(&world).is_some_and(|own| own.repaired_fragment_count >= count);
+            assert!(world.wait_until(Duration::from_secs(60), is_met).await);
+            Instant::now()
+        };
+        let started_at = wait_for_repairs(0).await;
+        let duration = wait_for_repairs(1).await - started_at;
+        assert!(
+            duration < Duration::from_secs(8),
+            "known issue: a slow repairer keeps its batch: {duration:?}"
+        );
+    }
+    finish_test(&world);
 }
 
 #[tokio::test(start_paused = true)]
