@@ -104,6 +104,7 @@ validator. The [glossary](../docs/glossary.md) has the present terms. T1, T2 and
 | [tcp-idle-restart.md](tcp-idle-restart.md) | One round trip for a fragment on a distant link |
 | [overload.md](overload.md) | Past capacity: pacing, shedding, and what still limits the rate |
 | [separate-clients.md](separate-clients.md) | Many clients behind one queue in the network |
+| [time-at-the-limits.md](time-at-the-limits.md) | Where the time goes with 33 validators out, in a burst and in an overload |
 | [queue-reports.md](queue-reports.md) | Validators report their queues, and apps pause between uploads |
 | [load-signal.md](load-signal.md) | Overload without shedding, and the rate of a large validator |
 | [fair-scheduler.md](fair-scheduler.md) | One scheduler for reads, fixed memory pools, and connection shares |
