@@ -152,6 +152,32 @@ async fn calls_that_wait_in_an_outage_do_not_report_an_overload() {
     }
 }
 
+/// The first outage starts a probe, which spans the second one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: two outages read as an overload")]
+async fn known_issue_calls_that_wait_through_two_outages_do_not_report_an_overload() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster).await;
+    let cause_outages = async {
+        for _ in 0..2 {
+            let resumes_at = Instant::now() + TIMEOUT * 4 / 10;
+            cluster.map_validators(ALL, |validator| validator.busy_until = resumes_at);
+            sleep(TIMEOUT * 4 / 10 + 2 * ROUND_TRIP).await;
+        }
+    };
+    let post_later = async |number: u8| {
+        sleep(SECOND / 3 * number.into()).await;
+        writer.post_blob(create_block(number)).await
+    };
+    let ((), results) = join(cause_outages, join_all((1..12).map(post_later))).await;
+    for result in results {
+        assert!(
+            !matches!(result, Err(WriteError::Overloaded { .. })),
+            "known issue: two outages read as an overload: {result:?}"
+        );
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_fragment_is_not_repeated_while_its_validator_is_unreachable() {
     let cluster = Cluster::new();
