@@ -14,7 +14,7 @@ The requester does not know a missing blob's size, and a fragment of up to 32 Mi
 | Estimate the rate from finished batches | Not built. Eight transfers that share the link finish together, so there is no estimate for the first 24 s |
 | **Count the bytes on each peer's connection** | Chosen. The server already reports them for its evictions |
 
-Every 250 ms, the requester lists the peers that sent at least a fifth of an equal share of the link's rate. That rate is the highest total seen, and only more than `f` simultaneous senders can lower it,
+Every 250 ms, the requester lists the peers that sent at least a fifth of an equal share of the link's rate. That rate is the highest of all samples and [probes](bugs/slow-repairer-keeps-its-batch.md), and only more than `f` simultaneous repairers can lower it,
 so liars that trickle do not define it. A batch is late while its repairer is not in that list for five times the median response time, and at least 1 s. Bytes beyond twice the largest possible delivery are no progress,
 and 20 s of silence end the request, unless more than `f` repairers are late.
 
@@ -65,6 +65,5 @@ That limit matters only with more than 13 validators behind a narrow link, which
 - **A completion that asks only `k` holders** instead of all. It moved 160 instead of 192 MiB with slow syncs, but took 73 s instead of 52 when all links were narrow. We did not find out why, and did not keep it.
 - **If every validator has 10 Mbit/s,** a repairer is silent for 13 s while it reads a blob of 24 MiB. The requester moves on to `f` more, their reads share the holders' uplinks and time out, and it decodes the blob itself.
   The repair ends, after six times the necessary traffic. A repairer would have to report the progress of its read, which a liar can fake. `known_issue_a_blob_is_decoded_once_although_all_repairers_have_narrow_links` shows it.
-- **A slow repairer keeps its batch** if the requester has seen no faster sender, since a lone sender's rate counts as the link's. An independent test put one of four validators behind an uplink of 1 Mbit/s. A blob of 4 MiB from it was not repaired within 12 s, and had taken 3 s before this design.
-  By reading, a liar that moves 16 KiB/s keeps a batch until its request times out: after 9 minutes with 100 validators, and 2.6 hours with 4. A second request would tell whose link is full, at the price of a duplicate where it is the requester's.
-  `known_issue_a_repairer_with_a_slow_uplink_is_replaced_while_the_own_link_is_idle` shows it.
+- **A liar that moves a fifth of the link's rate keeps its batch** until it has moved twice the largest possible delivery, since the requester does not know the fragment's size. By calculation, that is 35 s with 100 validators
+  behind 10 Mbit/s, and 10 minutes with 4. It is a hundredth of that at 1 Gbit/s. `known_issue_a_liar_that_uses_a_quarter_of_a_narrow_link_loses_its_batch` shows it. Slower repairers [are replaced](bugs/slow-repairer-keeps-its-batch.md).

@@ -235,6 +235,9 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         Request::GetNeeds {
             blob_ids: blob_ids(),
         },
+        Request::GetProbeData {
+            byte_count: u32::MAX,
+        },
         Request::RepairBlobs {
             blob_ids: blob_ids(),
         },

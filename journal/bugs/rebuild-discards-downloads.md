@@ -14,4 +14,4 @@ The same case now downloads 188 MB, and ends within 35 s.
 
 **Cost.** A repairer keeps a delivery for a slow recipient for longer: 64 s more for each MiB. The bounds on that memory are unchanged.
 
-**Tests.** The tests of rebuilds in `repair_tests/narrow_links.rs`, and `only_more_than_f_senders_lower_the_measured_rate`.
+**Tests.** The tests of rebuilds in `repair_tests/narrow_links.rs`, and `only_more_than_f_repairers_lower_the_measured_rate`.

@@ -1,6 +1,6 @@
 //! The requests that a validator serves, and its responses.
 
-use crate::encoding::deserialize_list;
+use crate::encoding::{deserialize_bytes, deserialize_list, serialize_bytes};
 use crate::{
     AppGrant, AppId, AppState, AppSummariesPage, AppUsage, AttestedHeader, Authentication,
     BlobHeader, BlobId, BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateClaim,
@@ -10,6 +10,7 @@ use crate::{
     Timestamp, ValidatorStatus, Vote, WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 
 /// The most items in any list of a request or response.
 pub const MAX_LIST_LENGTH: usize = 1024;
@@ -209,6 +210,9 @@ pub enum Request {
     WatchHeads(HeadQuery),
     /// `Done` if the validator's next key file has this identity key. Needs a validator's authentication.
     ConfirmNextKey(Ed25519PublicKey),
+    /// `ProbeData` with `byte_count` zeros, and at most [`FRAGMENT_LIST_BYTES`]. A validator measures its
+    /// own link with it. Needs a validator's authentication.
+    GetProbeData { byte_count: u32 },
 }
 
 impl Request {
@@ -280,6 +284,13 @@ pub enum Response {
     },
     Confirmations(List<Option<CertificateCopy>>),
     HeadChanges(Box<HeadChanges>),
+    ProbeData(
+        #[borsh(
+            serialize_with = "serialize_bytes",
+            deserialize_with = "deserialize_bytes"
+        )]
+        Bytes,
+    ),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

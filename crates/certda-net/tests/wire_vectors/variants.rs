@@ -197,6 +197,7 @@ pub fn list_requests() -> Vec<Request> {
             since: Timestamp(4),
         }),
         Request::ConfirmNextKey(Ed25519PublicKey([0xe7; 32])),
+        Request::GetProbeData { byte_count: 3 },
     ]
 }
 
@@ -307,6 +308,7 @@ pub fn list_responses() -> Vec<Response> {
             has_more: false,
             resolved_until: Timestamp(4),
         })),
+        Response::ProbeData(vec![0; 3].into()),
     ]
 }
 

@@ -14,6 +14,7 @@ mod expired_states;
 mod invalid_encoding;
 mod lapsed_blobs;
 mod leases;
+mod link_probe;
 mod open_batches;
 mod peer_traffic;
 mod progress;

@@ -4,6 +4,7 @@
 //! time in which it sends at its share of the link does not count. A late batch leaves the window, and
 //! keeps its blobs until the link has capacity for a second copy of them.
 
+use super::link_probe::ProbeSchedule;
 use super::peer_traffic::{PeerTraffic, TrafficSampler};
 use certda_core::{BlobId, Thresholds, ValidatorIndex};
 use futures::future::AbortHandle;
@@ -66,6 +67,9 @@ pub(super) struct OpenBatches {
     late_repairers: BTreeSet<ValidatorIndex>,
     /// The latest sample in which a long transfer continued.
     link_full_at: Option<Instant>,
+    /// The repairers that have had a long transfer since the link became full.
+    long_senders: BTreeSet<ValidatorIndex>,
+    probes: ProbeSchedule,
 }
 
 impl OpenBatches {
@@ -80,6 +84,8 @@ impl OpenBatches {
             next_sample_at: Instant::now(),
             late_repairers: BTreeSet::new(),
             link_full_at: None,
+            long_senders: BTreeSet::new(),
+            probes: ProbeSchedule::new(0),
         }
     }
 
@@ -142,6 +148,25 @@ impl OpenBatches {
             && (self.link_full_at).is_some_and(|instant| instant.elapsed() < FULL_LINK_TTL)
     }
 
+    /// Call it after each sample. Returns the size of a probe, if one is due because `f` faulty repairers
+    /// could have caused the sign of a full link.
+    pub fn take_due_probe(&mut self) -> Option<u64> {
+        let byte_count = self.sampler.sum_byte_counts();
+        if !self.is_link_full() {
+            self.probes = ProbeSchedule::new(byte_count);
+            self.long_senders.clear();
+        } else if self.long_senders.len() > self.max_faulty {
+            // One of them is correct, and has raised the rate as far as the link allows.
+            return None;
+        }
+        self.probes.take_due_probe(byte_count)
+    }
+
+    /// `rate` is in bytes a second.
+    pub fn record_probe_rate(&mut self, rate: u64) {
+        self.sampler.link_rate = self.sampler.link_rate.max(rate);
+    }
+
     /// Each blob that is not released, with its repairer.
     pub fn list_requested_blobs(&self) -> BTreeSet<(ValidatorIndex, BlobId)> {
         let list_blobs = |batch: &OpenBatch| {
@@ -163,7 +188,9 @@ impl OpenBatches {
         traffic: &PeerTraffic,
         max_silence: Duration,
     ) -> Vec<ValidatorIndex> {
-        let (senders, now) = (self.sampler.sample_senders(traffic), Instant::now());
+        let repairers = self.batches.values().map(|batch| batch.repairer).collect();
+        let senders = self.sampler.sample_senders(traffic, &repairers);
+        let now = Instant::now();
         self.next_sample_at = now + SAMPLE_INTERVAL;
         let (mut newly_late, is_delay_shared) = (Vec::new(), self.is_delay_shared());
         // This validator is the last resort, so nothing takes over from it.
@@ -175,6 +202,7 @@ impl OpenBatches {
                 batch.transfer = Some((batch.transfer.map_or(now, |(first, _)| first), now));
                 if batch.has_long_transfer() {
                     self.link_full_at = Some(now);
+                    self.long_senders.insert(batch.repairer);
                 }
             }
             let silence = now
@@ -231,5 +259,26 @@ mod tests {
                 usize::from(second == 19)
             );
         }
+    }
+
+    /// The requester does not know the fragment's size, so any bytes up to the limit count as progress.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: a liar with a fifth of the link keeps its batch")]
+    async fn known_issue_a_liar_that_uses_a_quarter_of_a_narrow_link_loses_its_batch() {
+        let (thresholds, liar) = (Thresholds::new(4).unwrap(), ValidatorIndex(1));
+        let traffic = PeerTraffic::new(thresholds);
+        let mut batches = OpenBatches::new(thresholds, ValidatorIndex(0), 148 << 20);
+        let (request, _) = AbortHandle::new_pair();
+        batches.insert_batch(liar, vec![BlobId::ZERO], request, &traffic);
+        batches.record_probe_rate(1_250_000);
+        for _ in 0..60 {
+            tokio::time::advance(Duration::from_secs(1)).await;
+            traffic.record_progress(liar, 1_250_000 / 4, true);
+            batches.sample_progress(&traffic, Duration::from_secs(1));
+        }
+        assert!(
+            batches.is_repairer_late(liar),
+            "known issue: a liar with a fifth of the link keeps its batch"
+        );
     }
 }

@@ -56,8 +56,9 @@ pub(super) struct TrafficSampler {
     thresholds: Thresholds,
     byte_counts: Vec<u64>,
     sampled_at: Instant,
-    /// The highest total rate since more than `f` peers last sent at once, in bytes a second.
-    link_rate: u64,
+    /// The highest rate of a sample or a probe since more than `f` repairers last sent at once, in bytes
+    /// a second.
+    pub link_rate: u64,
 }
 
 impl TrafficSampler {
@@ -70,8 +71,18 @@ impl TrafficSampler {
         }
     }
 
-    /// Returns the peers that have sent at their share of the link since the previous call.
-    pub fn sample_senders(&mut self, traffic: &PeerTraffic) -> BTreeSet<ValidatorIndex> {
+    /// The bytes of all peers up to the latest sample.
+    pub fn sum_byte_counts(&self) -> u64 {
+        self.byte_counts.iter().sum()
+    }
+
+    /// Returns the peers that have sent at their share of the link since the previous call. `repairers`
+    /// are those with an open batch.
+    pub fn sample_senders(
+        &mut self,
+        traffic: &PeerTraffic,
+        repairers: &BTreeSet<ValidatorIndex>,
+    ) -> BTreeSet<ValidatorIndex> {
         let previous_at = std::mem::replace(&mut self.sampled_at, Instant::now());
         let elapsed_ms = to_milliseconds(self.sampled_at - previous_at).max(1);
         let mut rates = Vec::new();
@@ -81,8 +92,9 @@ impl TrafficSampler {
             rates.extend((rate >= MIN_SENDER_RATE).then_some((peer, rate)));
         }
         let total_rate = rates.iter().map(|(_, rate)| rate).sum();
-        // One of more than `f` senders is correct, so their total is what the link carries now.
-        self.link_rate = match rates.len() > self.thresholds.max_faulty() {
+        // A correct repairer sends as fast as it can, so the total is what the link carries now.
+        let sending_repairers = rates.iter().filter(|(peer, _)| repairers.contains(peer));
+        self.link_rate = match sending_repairers.count() > self.thresholds.max_faulty() {
             true => total_rate,
             false => total_rate.max(self.link_rate),
         };
@@ -97,25 +109,27 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn only_more_than_f_senders_lower_the_measured_rate() {
+    async fn only_more_than_f_repairers_lower_the_measured_rate() {
         let thresholds = Thresholds::new(7).unwrap();
         let (traffic, mut sampler) = (
             PeerTraffic::new(thresholds),
             TrafficSampler::new(thresholds),
         );
+        let repairers = BTreeSet::from([0, 1, 2].map(ValidatorIndex));
         for (rates_kb, expected_count) in [
-            ([1000, 1000, 0], 2),
-            ([1000, 1000, 100], 2),
-            ([100, 100, 0], 0),
-            ([100, 100, 100], 3),
-            ([100, 0, 0], 1),
-            ([10, 10, 10], 0),
+            ([1000, 1000, 0, 0], 2),
+            ([1000, 1000, 100, 0], 2),
+            ([100, 100, 0, 0], 0),
+            ([100, 100, 0, 100], 0),
+            ([100, 100, 100, 0], 3),
+            ([100, 0, 0, 0], 1),
+            ([10, 10, 10, 0], 0),
         ] {
             for (peer, rate_kb) in thresholds.validator_indexes().zip(rates_kb) {
                 traffic.record_progress(peer, 1000 * rate_kb, false);
             }
             tokio::time::advance(Duration::from_secs(1)).await;
-            let senders = sampler.sample_senders(&traffic);
+            let senders = sampler.sample_senders(&traffic, &repairers);
             assert_eq!(senders.len(), expected_count, "{rates_kb:?}");
         }
     }

@@ -119,6 +119,7 @@ impl Validator {
             expired_count: 0,
         };
         let mut requests = FuturesUnordered::new();
+        let mut probe_rates = futures::stream::empty().boxed();
         let (mut cursor, mut snapshot) = (None, None);
         let mut next_page_at = Instant::now();
         loop {
@@ -132,8 +133,12 @@ impl Validator {
                         self.finish_batch(&mut schedule, batch, outcome);
                     }
                 }
+                Some(rate) = probe_rates.next() => schedule.batches.record_probe_rate(rate),
                 () = sleep_until(schedule.batches.next_sample_at), if !schedule.batches.is_empty() => {
                     self.sample_batches(&mut schedule);
+                    if let Some(byte_count) = schedule.batches.take_due_probe() {
+                        probe_rates = self.probe_link(byte_count);
+                    }
                     is_sampled = true;
                 }
                 () = sleep_until(next_page_at), if needs_page => {

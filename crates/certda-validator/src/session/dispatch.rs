@@ -2,7 +2,7 @@
 
 use super::ValidatorSession;
 use crate::admission::{ReadKind, ReadLimits, ReadOutput, Reservation};
-use certda_core::{BlobId, FragmentAnswer, List, Refusal, Request, Response};
+use certda_core::{BlobId, FRAGMENT_LIST_BYTES, FragmentAnswer, List, Refusal, Request, Response};
 use certda_net::Session;
 use futures::TryFutureExt;
 use std::sync::Arc;
@@ -250,6 +250,10 @@ impl ValidatorSession {
                     }
                     Request::GetApproval(id) => Ok(validator.read_approval(id)),
                     Request::ConfirmNextKey(key) => validator.confirm_next_key(peer, key).await,
+                    Request::GetProbeData { byte_count } => {
+                        let length = FRAGMENT_LIST_BYTES.min(byte_count as usize);
+                        Ok(Response::ProbeData(vec![0; length].into()))
+                    }
                     Request::GetIntents { app_id } => validator.read_intents(app_id),
                     Request::GetAttestedHeaders { app_id, sequence } => {
                         validator.list_attested_headers(app_id, sequence)

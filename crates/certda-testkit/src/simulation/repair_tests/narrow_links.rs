@@ -72,6 +72,16 @@ async fn a_rebuild_of_mixed_sizes_fills_a_narrow_link_without_duplicates() {
     check_rebuild(&world, blob_count, LINK_BYTES_PER_SECOND).await;
 }
 
+/// One repairer sends at a time, so only a probe shows that the link is full.
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_of_one_blob_fills_a_narrow_link_without_duplicates() {
+    for blob_bytes in [12 << 20, 32 << 20] {
+        let world = start_custom_network(4, &[], None).await;
+        let blob_count = post_history(&world, &[(1, blob_bytes)]).await;
+        check_rebuild(&world, blob_count, LINK_BYTES_PER_SECOND).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn faulty_repairers_leave_a_narrow_link_to_the_others() {
     use ValidatorBehavior::{LyingRepairer, Silent, Slow};
@@ -193,21 +203,32 @@ async fn known_issue_a_blob_is_decoded_once_although_all_repairers_have_narrow_l
     );
 }
 
-/// One of four validators sends 1 Mbit/s, so a fragment of 2 MiB takes 17 s from there. It is the first
-/// repairer of some of the blobs, which `TARGET` misses one at a time.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a slow repairer keeps its batch")]
-async fn known_issue_a_repairer_with_a_slow_uplink_is_replaced_while_the_own_link_is_idle() {
-    let world = start_custom_network(4, &[], None).await;
-    let set_uplink_rate = |bytes_per_second| {
-        let [uplink, downlink] = [bytes_per_second, 100 * LINK_BYTES_PER_SECOND].map(create_link);
-        world.set_host_link((TARGET.to_usize() + 1) % 4, uplink, downlink);
+/// `f` validators have slow uplinks. They are the first repairers of some of the blobs, which `TARGET`
+/// misses one at a time.
+async fn check_slow_repairers(
+    validator_count: u16,
+    slow_rate: u32,
+    trial_count: usize,
+    timeout: Duration,
+) {
+    let world = start_custom_network(validator_count, &[], None).await;
+    let set_uplink_rates = |bytes_per_second| {
+        for offset in 1..=world.scenario.thresholds.max_faulty() {
+            let [uplink, downlink] =
+                [bytes_per_second, 100 * LINK_BYTES_PER_SECOND].map(create_link);
+            world.set_host_link(
+                (TARGET.to_usize() + offset) % usize::from(validator_count),
+                uplink,
+                downlink,
+            );
+        }
     };
-    for trial in 0..48 {
-        set_uplink_rate(100 * LINK_BYTES_PER_SECOND);
+    let mut stalled_count = 0;
+    for trial in 0..trial_count {
+        set_uplink_rates(100 * LINK_BYTES_PER_SECOND);
         (world.cluster.lock().get_node(TARGET)).stop_for(Duration::from_secs(15));
         post_history(&world, &[(1, (4 << 20) + trial)]).await;
-        set_uplink_rate(LINK_BYTES_PER_SECOND / 10);
+        set_uplink_rates(slow_rate);
         let wait_for_repairs = async |count| {
             let is_met =
                 || get_status(&world).is_some_and(|own| own.repaired_fragment_count >= count);
@@ -216,12 +237,24 @@ async fn known_issue_a_repairer_with_a_slow_uplink_is_replaced_while_the_own_lin
         };
         let started_at = wait_for_repairs(0).await;
         let duration = wait_for_repairs(1).await - started_at;
-        assert!(
-            duration < Duration::from_secs(8),
-            "known issue: a slow repairer keeps its batch: {duration:?}"
-        );
+        println!("{validator_count} validators, trial {trial}: {duration:?}");
+        assert!(duration < timeout, "the repair took {duration:?}");
+        stalled_count += usize::from(duration > Duration::from_millis(2500));
     }
     finish_test(&world);
+    assert!(stalled_count > 0, "no trial selected a slow repairer");
+}
+
+/// A fragment of 2 MiB takes 17 s at 1 Mbit/s.
+#[tokio::test(start_paused = true)]
+async fn a_repairer_with_a_slow_uplink_is_replaced_while_the_own_link_is_idle() {
+    check_slow_repairers(4, LINK_BYTES_PER_SECOND / 10, 48, Duration::from_secs(8)).await;
+}
+
+/// A fragment takes 21 s at 320 kbit/s, and four of the 12 answers to a probe are slow too.
+#[tokio::test(start_paused = true)]
+async fn f_slow_repairers_cannot_make_the_own_link_appear_full() {
+    check_slow_repairers(13, 40_000, 24, Duration::from_secs(12)).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,22 @@
+# A slow repairer kept its batch beside an idle link
+
+**Found by** an independent test of [the recovery behind a narrow link](../narrow-link-recovery.md), which caused it. No release has it.
+
+**How it showed.** One of four validators had an uplink of 1 Mbit/s. A blob of 4 MiB with that repairer was not repaired within 12 s, and had taken 3 s before. By reading, a liar that moved 16 KiB/s kept a batch for up to 2.6 hours.
+
+**Cause.** The link's rate was the highest total seen, so a lone sender defined it and was never late. Any traffic of `f + 1` peers could also lower that rate, although only a repairer sends as fast as it can.
+
+**Fix.** Once a transfer has lasted 2 s, and until more than `f` repairers have had a long one, the requester downloads zeros from all peers (`GetProbeData`), and raises the link's rate to the result. Liars can only make their own parts late, and can only raise the
+result to what the link really carries. A probe has at least 128 KiB, and otherwise takes a sixteenth of the time since the previous one, up to 0.5 s. The intervals double. Only more than `f` repairers with open batches lower the rate.
+
+We built none of the alternatives. A second request for the blob cannot be cancelled, so it doubles the download of a rebuild with one large blob. An assumed rate of 10 Mbit/s exposes no liar above 2 Mbit/s on any link.
+Round-trip times do not show a full link that has fair queueing.
+
+**What failed.** On real sockets at 10 Mbit/s, with 25 validators and 16 blobs of 32 MiB, eight runs without probes downloaded 1.05 to 1.19 times what they lost. Our first three versions probed whenever at most `f` repairers sent
+in the latest samples, and 5 of their 14 runs had 1.39 to 2.08, with second requests near the end. We suspect that a probe's packet losses prolong the repairers' retransmission timeouts. Fewer and smaller probes did not help.
+With the present condition, five runs had 1.06. A rebuild with at most `f` repairers in all still probes to its end, at doubling intervals. That is common with 100 validators, and we have not measured it on real sockets.
+
+**Cost.** One new request. The slow repairer's blob takes up to 7.7 s on real sockets, and under 12 s in virtual time with 4 slow validators of 13. That is more than the former 3 s, because of the wait of 3 s after a full link.
+Behind 10 Mbit/s in virtual time, the first version downloaded at most 1.05 times what was lost, and got at least 0.85 of the link.
+
+**Tests.** `a_repairer_with_a_slow_uplink_is_replaced_while_the_own_link_is_idle`, `f_slow_repairers_cannot_make_the_own_link_appear_full`, `a_rebuild_of_one_blob_fills_a_narrow_link_without_duplicates` and `only_more_than_f_repairers_lower_the_measured_rate`.
