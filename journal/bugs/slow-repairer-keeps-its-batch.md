@@ -14,7 +14,8 @@ Round-trip times do not show a full link that has fair queueing.
 
 **What failed.** On real sockets at 10 Mbit/s, with 25 validators and 16 blobs of 32 MiB, eight runs without probes downloaded 1.05 to 1.19 times what they lost. Our first three versions probed whenever at most `f` repairers sent
 in the latest samples, and 5 of their 14 runs had 1.39 to 2.08, with second requests near the end. We suspect that a probe's packet losses prolong the repairers' retransmission timeouts. Fewer and smaller probes did not help.
-With the present condition, five runs had 1.06. A rebuild with at most `f` repairers in all still probes to its end, at doubling intervals. That is common with 100 validators, and we have not measured it on real sockets.
+With the present condition, five runs had 1.06. A rebuild with at most `f` repairers in all still probes to its end, at doubling intervals. That is common with 100 validators, which we have not measured.
+With 25 validators and 8 blobs, on five cores that four such networks shared, runs had 1.23 to 1.72 with probes, and 1.58 to 1.72 without. All their second requests came in the first 5 s, probably because the repairers were still decoding.
 
 **Cost.** One new request. The slow repairer's blob takes up to 7.7 s on real sockets, and under 12 s in virtual time with 4 slow validators of 13. That is more than the former 3 s, because of the wait of 3 s after a full link.
 Behind 10 Mbit/s in virtual time, the first version downloaded at most 1.05 times what was lost, and got at least 0.85 of the link.
