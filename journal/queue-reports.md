@@ -50,6 +50,29 @@ Validators cannot see it. After a slow upload without a reported queue, a ping m
 **Behind a buffer that is longer than the timeout, the start is slower than before:** 673 against 1,116 blocks in the first 20 s, and equal afterwards. A first timeout looks like an outage, so all apps upload once more.
 On the lossy links, validators' repair of late fragments was still 0.15 to 1.1 bytes for each byte of payload.
 
+With few apps and a short timeout, more writes time out than before. 8 apps offered 2 blocks of 256 KiB a second each through 10 Mbit/s, with a buffer of 50 ms and a timeout of 5 s.
+In three runs of 40 s, 62 to 67 were certified and 62 to 70 timed out, against 70 to 75 and 3 to 8 with the backoff. With the default timeout there was no difference.
+The cause is not known. The tests' link has no losses and had only 16 timeouts, so no test shows this.
+
+## Through a gateway
+
+An independent test ran 16 validators on 4 cores and one gateway on 4 others. 280 apps offered blocks of 16 KiB over HTTP for 20 s, and then 300 a second in all. Beside them, 4 ordinary apps posted 2 blocks a second each, and 20 certified blocks a second were read and compared.
+An app had up to 64 sequences in flight, and each arrival repeated its lowest failed sequence first. **An arrival beyond those 64 was dropped in the client:** a third of them at twice the capacity, and 80 to 86% at ten times. So the gateway saw a backlog of up to 17,920 requests, and not the whole rate.
+
+The goodput is in blocks a second from second 3. The last failure is the last HTTP error, in seconds after the answer to the overload's last request; the target is 2 s. The machine was shared. The runs were made in turn, except those in parentheses.
+
+| Offered a second, timeout | Backoff: goodput | Last failure | Pause: goodput | Last failure |
+|---|---|---|---|---|
+| 2,200 for 12 s (the peak), 10 s | 1,782, 1,831, 1,782 | None | 1,982, 1,905, 1,883 | None |
+| 4,000, 10 s | 1,652, 1,762, 1,681 | 0.0, 3.7, 3.6 | 1,814, 1,705, 1,762 | Before it, none, 2.6 |
+| 20,000, 10 s | 1,666, 1,839, 1,829 | All before it | 2,078, 1,860, 1,623, (1,419) | Before it, 4.9, 7.5, (6.8) |
+| 20,000, 7 s | 717, 859 | 4.2, 3.7 | 816, 913, (838) | 2.5, 3.5, (5.1) |
+
+- **No read failed or returned wrong bytes** in any run. Their p99 was 1 to 3.3 s, and 4 to 8 s with the shorter timeout.
+- No ordinary app's write failed with the timeout of 10 s. With 7 s, up to 17 of 288 did, and up to 4 with the backoff.
+- **The pause changes little here.** The backlog takes about 10 s. Where the timeout is shorter, both designs fall to 40 to 48% of their peak, and certify almost nothing for 2 to 5 s at the start. The pause also fell to 74 and 85% in two runs with 10 s.
+- **The target for the last failure is missed.** Where they were counted, 2 to 9 failures came later than 2 s. Each of those requests had been sent while an earlier sequence of its app was not certified. Those that were inspected had been sent before the backlog ended, and waited for their whole timeout.
+
 ## What else changed, and what failed
 
 | Step | Outcome |
