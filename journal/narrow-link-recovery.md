@@ -67,3 +67,6 @@ That limit matters only with more than 13 validators behind a narrow link, which
   The repair ends, after six times the necessary traffic. A repairer would have to report the progress of its read, which a liar can fake. `known_issue_a_blob_is_decoded_once_although_all_repairers_have_narrow_links` shows it.
 - **A liar that moves a fifth of the link's rate keeps its batch** until it has moved twice the largest possible delivery, since the requester does not know the fragment's size. By calculation, that is 35 s with 100 validators
   behind 10 Mbit/s, and 10 minutes with 4. It is a hundredth of that at 1 Gbit/s. `known_issue_a_liar_that_uses_a_quarter_of_a_narrow_link_loses_its_batch` shows it. Slower repairers [are replaced](bugs/slow-repairer-keeps-its-batch.md).
+- **Long round trips hide a slow repairer.** A probe's time includes the round trip, and its size stays at 128 KiB behind a slow repairer, so it understates the link's rate. An independent test put one of four validators behind
+  an uplink of 1 Mbit/s. A blob of 6 MiB with that repairer took 13 to 16 s at a round trip of 100 ms, and 30 s at 200 ms, where it was never replaced. At 200 ms, it had taken 3.5 s before this design.
+  `known_issue_a_slow_repairer_is_replaced_although_the_peers_are_distant` shows it.

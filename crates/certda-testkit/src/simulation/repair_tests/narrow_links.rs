@@ -206,18 +206,18 @@ async fn known_issue_a_blob_is_decoded_once_although_all_repairers_have_narrow_l
 /// `f` validators have slow uplinks. They are the first repairers of some of the blobs, which `TARGET`
 /// misses one at a time.
 async fn check_slow_repairers(
-    validator_count: u16,
+    world: Arc<World>,
     slow_rate: u32,
     trial_count: usize,
     timeout: Duration,
 ) {
-    let world = start_custom_network(validator_count, &[], None).await;
+    let validator_count = world.scenario.thresholds.validator_count();
     let set_uplink_rates = |bytes_per_second| {
         for offset in 1..=world.scenario.thresholds.max_faulty() {
             let [uplink, downlink] =
                 [bytes_per_second, 100 * LINK_BYTES_PER_SECOND].map(create_link);
             world.set_host_link(
-                (TARGET.to_usize() + offset) % usize::from(validator_count),
+                (TARGET.to_usize() + offset) % validator_count,
                 uplink,
                 downlink,
             );
@@ -248,13 +248,39 @@ async fn check_slow_repairers(
 /// A fragment of 2 MiB takes 17 s at 1 Mbit/s.
 #[tokio::test(start_paused = true)]
 async fn a_repairer_with_a_slow_uplink_is_replaced_while_the_own_link_is_idle() {
-    check_slow_repairers(4, LINK_BYTES_PER_SECOND / 10, 48, Duration::from_secs(8)).await;
+    let world = start_custom_network(4, &[], None).await;
+    check_slow_repairers(
+        world,
+        LINK_BYTES_PER_SECOND / 10,
+        48,
+        Duration::from_secs(8),
+    )
+    .await;
 }
 
 /// A fragment takes 21 s at 320 kbit/s, and four of the 12 answers to a probe are slow too.
 #[tokio::test(start_paused = true)]
 async fn f_slow_repairers_cannot_make_the_own_link_appear_full() {
-    check_slow_repairers(13, 40_000, 24, Duration::from_secs(12)).await;
+    let world = start_custom_network(13, &[], None).await;
+    check_slow_repairers(world, 40_000, 24, Duration::from_secs(12)).await;
+}
+
+/// A probe of 128 KiB takes a round trip of 200 ms, so it shows less than five times the repairer's rate.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the repair took")]
+async fn known_issue_a_slow_repairer_is_replaced_although_the_peers_are_distant() {
+    let world = start_custom_network(4, &[], None).await;
+    for host in 1..4 {
+        let lower_indexes = world.scenario.thresholds.validator_indexes().take(host);
+        world.set_added_latency(host, lower_indexes, Duration::from_millis(100));
+    }
+    check_slow_repairers(
+        world,
+        LINK_BYTES_PER_SECOND / 10,
+        48,
+        Duration::from_secs(12),
+    )
+    .await;
 }
 
 #[tokio::test(start_paused = true)]
