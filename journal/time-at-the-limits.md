@@ -104,3 +104,75 @@ The validators write 600 MB/s to store 490, since each commit writes its last 4 
 ## After the changes
 
 The question for these runs: do the [queue reports](queue-reports.md) and the changes to repair hold at the full size, where the queue is in the network, in turn with release 0.3.0?
+
+### In turn with 0.3.0, on separate machines
+
+`4991db9` and `f3ce2aaf` ran in turn, three times each, on other machines than the tables above. These were about twice as fast, had almost no stolen time, and became slower from the first round to the third.
+Only the overload had failed writes, and no read returned wrong bytes. The wipes are at second 30, with the restart at 35.
+
+| Case | 0.3.0 | `f3ce2aaf` | Ratio of the medians | Target |
+|---|---|---|--:|--:|
+| 33 killed: p99, ms | 43, 74, 66 | 263, 47, 54 | 0.82 | 0.5 |
+| 33 paused | 63, 93, 91 | 46, 52, 96 | 0.57 | 0.5 |
+| 33 wiped, over 58 s | 143, 197, 247 | 142, 183, 204 | 0.93 | 0.3 |
+| The worst second's p99 | 254, 283, 326 | 176, 253, 258 | | |
+| Seconds from the restart to 9,000 blobs, at the median | 8.2, 8.9, 9.1 | 7.4, 6.8, 7.7 | 0.83 | |
+| Peers' bytes for each byte of payload | 2.3, 2.7, 3.0 | 3.0, 3.3, 3.4 | 1.21 | |
+| One wiped: seconds to 9,000 blobs | 3.9, 3.7, 4.0 | 3.6, 3.2, 4.4 | 0.92 | |
+| The same 5 ms: p99, ms | 290, 335, 371 | 382, 387, 397 | 1.16 | 0.5 |
+| 2,400 apps for 20 s: certified, of 48,000 | 22,032; 21,386; 15,658 on 14 hosts | 29,245; 25,768; 19,725 | 1.2 | 2 |
+| The worst second, by scheduled time | 276, 283, 180 | 628, 656, 310 | | |
+| The last 5 s, blocks a second | 1,185; 1,203; 981 on 14 hosts | 1,543; 1,439; 1,203 | 1.2 | |
+| Failed read-backs | 0, 0, 8 | 0, 16, 23 | | |
+
+9,000 blobs are 30 s of the ingest, so the rebuilds ran at 8.3 and 4.1 times the ingest, against 7.7 and 3.4. A history this short includes the start-up, so those rates do not compare with the earlier 10.5 and 4.4.
+The 263 ms of the first kill were not examined. The failed read-backs were timeouts, or had too few fragments at their timeout.
+
+### The table after the changes
+
+One traced run each, at the end of that series. Traced requests carry no queue report, so the last column shows only the pacing by latency. Cells are the typical write and the slowest 1%, in ms.
+
+| Step | 33 killed | 33 wiped, first 15 s | Same 5 ms | 2,400 apps |
+|---|---|---|---|---|
+| Queueing in the writer | 1 / 1 | 1 / 1 | 4 / 3 | 1,355 / 147 |
+| Encoding, signing, verification and return | 2 / 3 | 2 / 2 | 2 / 2 | 2 / 4 |
+| Prepare, to the quorum | 9 / 27 | 8 / 95 | 85 / 72 | 493 / 1,555 |
+| Waiting for the fast quorum, and confirming | 8 / 26 | 5 / 92 | 50 / 28 | 487 / 1,762 |
+| Vote, to the quorum | 8 / 38 | 6 / 89 | 59 / 403 | 526 / 1,467 |
+| **Total** | **28 / 95** | **22 / 279** | **200 / 509** | **2,863 / 4,935** |
+| Prepare: half of the validators have answered | 7 / 8 | 7 / 20 | 76 / 67 | 207 / 1,089 |
+| 90% have | | 9 / | 103 / 83 | 1,242 / 3,044 |
+| The last has | 11 / 27 | 12 / 95 | 144 / 100 | 1,981 / 4,631 |
+| A request inside the median validator; the slowest | 1.0; 2.8 | 2.4; 12 | 1.6; 6.6 | 2.5; 244 |
+| The median validator's idle cores, of 2 | 1.4 | 0.8 | 1.5 | 0.8 |
+| A load host's tunnel thread, cores | 0.26 | | 0.25 | 1.00 |
+| Packets that a load host drops, a second | 0 | 0 | 361 | 4,429 |
+| Failed | 0 | 0 | 0 | 64% |
+
+The wiped run's typical write precedes the wipe or follows the rebuild. Its slowest ones are those during the rebuild.
+
+### In turn with 0.3.0, on one machine
+
+100 validators shared 32 idle AMD EPYC cores without IFMA, with the data in memory. The first four rows are of `4c450917`, and the others of `a5989f82`.
+Other tenants kept the cores waiting for 52, 39 and 2 s in 0.3.0's first series and for 8, 21 and 3 s in the other. In the second series those were 432, 77 and 2 s, and 233, 22 and 1 s.
+
+| Case | 0.3.0 | After the changes |
+|---|---|---|
+| Nominal, 45 s: p50 / p99, ms | 39 / 62, 37 / 81, 35 / 49 | 38 / 52, 40 / 60, 37 / 49 |
+| A validator's CPU time, us a block | 571, 561, 558 | 578, 577, 574 |
+| Two calls, 15 s: p50 / p99, ms | 46 / 85, 48 / 85, 42 / 74 | 47 / 81, 46 / 83, 46 / 70 |
+| 600 apps, 12 s: failed, of 7,200 | 974, 338, 34 | 15, 0, 16 |
+| 750 apps, 15 s: certified a second | 404, 479, 530 | 561, 595, 656 |
+| 67 validators pause for 4 s: failed, of 6,600 | 590, 418, 275 | 14, 1, 0 |
+| 1,200 blocks a second for 25 s: certified a second | 470, 512, 604 | 561, 605, 678 |
+| The worst second, by scheduled time | 206, 255, 283 | 90, 132, 145 |
+| Failed read-backs in the last two cases | 1, 1, 0 | 2, 0, 2 |
+
+### What stands in the way
+
+- **33 killed or paused.** On quiet hosts the typical write is within twice its limit. The p99 is the slowest of 67 machines in each of three round trips, mostly in the second of the fault. Fewer round trips need a lower `fast_quorum`.
+- **33 wiped.** The slowest repairer answers in about 90 ms, of which 12 are inside the validator, so the rest is in its host's network path. Each lost fragment moves 34 others. Smaller slices shorten that queue, and cost traffic and CPU time.
+- **The rebuild's rate.** Its steady rate is unchanged. [The rebuild's entry](rebuild.md) has the obstacles.
+- **The burst.** The load hosts' tunnel needs about 250 ms for it, and 65% of the typical writes still confirm. The slowest writes wait 200 ms for a dropped packet. The p99 is 16% worse than 0.3.0's, for an unknown reason. A shorter retransmission timeout was not tried in a burst.
+- **The capacity.** The tunnel's thread is saturated, at seven to ten packets a block for each connection. Twice the capacity needs shared connections.
+- **The start of an overload.** Every app's first uploads enter the queue before any has a measurement, and the writes that are scheduled in seconds 3 to 6 pay for that.
