@@ -126,6 +126,7 @@ Only the overload had failed writes, and no read returned wrong bytes. The wipes
 | Failed read-backs | 0, 0, 8 | 0, 16, 23 | | |
 
 9,000 blobs are 30 s of the ingest, so the rebuilds ran at 8.3 and 4.1 times the ingest, against 7.7 and 3.4. A history this short includes the start-up, so those rates do not compare with the earlier 10.5 and 4.4.
+`a3bf0e00`, which adds the probe of a requester's link, ran once afterwards, without LTO. Its peers' bytes were 3.7 with 33 wiped, and unchanged with one. It needed 10.5 and 6.1 s, at a third more CPU time a block, so those times do not compare.
 The 263 ms of the first kill were not examined. The failed read-backs were timeouts, or had too few fragments at their timeout.
 
 ### The table after the changes
