@@ -13,3 +13,15 @@ All four were checked in screenshots from Chromium, on seven validators: two wit
 
 **Tests.** `a_write_that_its_client_abandons_counts_as_failed`, `a_stalled_comparison_names_the_peers_that_it_waits_for`, and in Chromium "shows no repair backlog while no
 validator is reachable" and "keeps a selection across redraws".
+
+## On a phone, and in long lists
+
+A second check found three more.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| At a width of 390 px, "Revoked", "Equivocated" and an amendment's approvers were out of view | They were in the tables' last columns | The marks stand beside the label, and the approvers in the third column |
+| A stalled recovery showed a backlog of 0 | A validator counts its missing fragments only after its peers have listed them | "Unknown", and a lower bound in the sum |
+| A list with more rows looked complete | Its frame ended at a row's edge, and many browsers hide scroll bars | Lists have no frame of their own height. Past 500 apps, a last line counts the rest |
+
+**Tests.** "fits an app's marks and an amendment's approvers on a phone", "hides no row of a list without saying so" and "follows the loss of validators, of the quorum and of the gateway".

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { after, afterEach, test } from "node:test";
-import type { BrowserContextOptions, Page } from "playwright-core";
+import type { BrowserContextOptions, Locator, Page } from "playwright-core";
 import { GatewayClient } from "../src/index.js";
 import { LocalNetwork } from "../src/testing.js";
 import { launchBrowser } from "./browser.js";
@@ -48,6 +48,16 @@ async function openEditedPage(
 async function waitForRedraw(page: Page): Promise<void> {
   const text = (await page.locator("#time").textContent()) ?? "";
   await page.locator("#time", { hasNotText: text }).waitFor();
+}
+
+/** Asserts that the element shows whole, without scrolling its table. */
+async function assertUnclipped(locator: Locator): Promise<void> {
+  const clippedSize = await locator.evaluate((element) => {
+    const box = element.getBoundingClientRect();
+    const frame = element.closest(".table-frame")?.getBoundingClientRect() ?? new DOMRect();
+    return Math.max(box.right - frame.right, box.bottom - frame.bottom);
+  });
+  assert.ok(clippedSize <= 0, `the table's frame clips ${clippedSize} px of ${String(locator)}`);
 }
 
 afterEach(async () => {
@@ -119,15 +129,46 @@ test("fits label, head and a problem's whole text on a phone", async () => {
     const box = await locator.boundingBox();
     assert.ok(box && box.x >= 0 && box.x + box.width <= 360, JSON.stringify(box));
   }
-  const clippedWidth = await details.evaluate(
-    (element) =>
-      element.getBoundingClientRect().right -
-      (element.closest(".table-frame")?.getBoundingClientRect().right ?? 0),
-  );
-  assert.ok(clippedWidth <= 0, `the table's frame clips ${clippedWidth} px of the problem`);
+  await assertUnclipped(details);
   for (const locator of [details, page.locator("html")]) {
     assert.ok(await locator.evaluate((element) => element.scrollWidth <= element.clientWidth));
   }
+});
+
+test("fits an app's marks and an amendment's approvers on a phone", async () => {
+  const approvers = Array.from({ length: 66 }, (_, index) => index);
+  const page = await openEditedPage(
+    (snapshot) => {
+      const marks = { label: "W".repeat(64), is_revoked: true, has_equivocated: true };
+      Object.assign(snapshot.apps[0] ?? {}, marks);
+      const amendment = {
+        amendment_hash: "ab".repeat(32),
+        attempt_ms: snapshot.timestamp_ms,
+        approved_by: approvers,
+        locked_by: [],
+      };
+      Object.assign(snapshot, { pending_amendments: [amendment] });
+    },
+    { viewport: { width: 390, height: 844 } },
+  );
+  for (const text of ["Revoked", "Equivocated", approvers.join(", ")]) {
+    await assertUnclipped(page.getByText(text));
+  }
+});
+
+test("hides no row of a list without saying so", async () => {
+  const page = await openEditedPage((snapshot) => {
+    snapshot.apps = Array.from({ length: 520 }, (_, index) => ({
+      ...snapshot.apps[0],
+      app_id: index.toString(16).padStart(64, "0"),
+      label: `app-${index}`,
+    }));
+  });
+  await assertUnclipped(page.getByText("app-499"));
+  assert.ok(await page.getByText("20 more not shown").isVisible());
+  await page.getByLabel("Filter apps").fill("app-51");
+  await page.getByText("app-519").waitFor();
+  assert.ok(await page.locator("#omitted-apps").isHidden());
 });
 
 test("keeps a selection across redraws, and copies whole ids", async () => {
@@ -276,6 +317,9 @@ test("follows the loss of validators, of the quorum and of the gateway", async (
   await row.getByText(/waiting for its earlier votes to expire: [1-9]\d* of \d+ s/).waitFor();
   assert.ok(Number(await row.locator("progress").getAttribute("value")) > 0);
   await row.getByText("waiting for peers that have their locks: 2 of 3 answered").waitFor();
+  assert.equal(await row.locator("td").nth(7).textContent(), "Unknown");
+  assert.match(await page.locator("#repair p").innerText(), /not yet counted on 1;/);
+  assert.notEqual(await page.locator("#repair strong").textContent(), "0");
   await gateway.stop("SIGKILL");
   await page.getByText("Gateway unreachable").waitFor();
 

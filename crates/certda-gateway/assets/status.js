@@ -26,6 +26,8 @@ let selectedIndex;
 const findElement = (selector) => document.querySelector(selector);
 const isHealthy = (validator) => getState(validator) === "ready" && !hasProblem(validator);
 const hasProblem = ({ problem, warning }) => (problem ?? warning) !== null;
+/** A recovery counts its missing fragments only once its peers have listed them. */
+const isBacklogUnknown = ({ recovery, repair_backlog }) => recovery !== null && repair_backlog === 0;
 const sortNumbers = (values) => values.filter((value) => value !== null).sort((a, b) => a - b);
 const sumField = (items, field) => items.reduce((sum, item) => sum + item[field], 0);
 
@@ -119,10 +121,15 @@ function renderRepairTile(validators) {
   if (reachable.length === 0) return renderTile("repair", NO_VALUE, "No validator is reachable");
   const scope = reachable.length < validators.length ? ` on ${reachable.length} reachable` : "";
   const rate = formatBytes(sumField(reachable, "repaired_bytes_per_second"), "/s");
+  const backlog = sumField(reachable, "repair_backlog");
+  const unknownCount = reachable.filter(isBacklogUnknown).length;
+  if (unknownCount === 0) {
+    return renderTile("repair", formatNumber(backlog), `fragments${scope}; restoring ${rate}`);
+  }
   renderTile(
     "repair",
-    formatNumber(sumField(reachable, "repair_backlog")),
-    `fragments${scope}; restoring ${rate}`,
+    backlog === 0 ? "Unknown" : `≥ ${formatNumber(backlog)}`,
+    `fragments${scope}, not yet counted on ${unknownCount}; restoring ${rate}`,
   );
 }
 
@@ -168,6 +175,7 @@ function createDetailsCell({ problem, warning, recovery }) {
 function createValidatorRow(validator) {
   const state = getState(validator);
   const rate = validator.repaired_bytes_per_second;
+  const backlog = isBacklogUnknown(validator) ? "Unknown" : formatNumber(validator.repair_backlog);
   const row = createElement("tr", "", [
     createNumberCell(String(validator.index)),
     createElement("td", "", createBadge(state, STATE_NAMES[state])),
@@ -176,7 +184,7 @@ function createValidatorRow(validator) {
     createForeignCell(validator.version ?? NO_VALUE),
     createNumberCell(formatNumber(validator.round_trip_ms, " ms")),
     createNumberCell(validator.state ? formatBytes(validator.stored_bytes) : NO_VALUE),
-    createNumberCell(validator.state ? formatNumber(validator.repair_backlog) : NO_VALUE),
+    createNumberCell(validator.state ? backlog : NO_VALUE),
     createNumberCell(rate === null ? NO_VALUE : formatBytes(rate, "/s")),
   ]);
   return setKey(row, validator.index);
@@ -208,10 +216,10 @@ function renderValidators({ validators }) {
 function createAmendmentRow({ amendment_hash, attempt_ms, approved_by, locked_by }) {
   const row = createElement("tr", "", [
     createHexCell(amendment_hash),
-    createNumberCell(formatAge(status.timestamp_ms - attempt_ms)),
     createNumberCell(`${approved_by.length} of ${status.quorum}`),
-    createNumberCell(String(locked_by.length)),
     createElement("td", "details", approved_by.join(", ") || NO_VALUE),
+    createNumberCell(String(locked_by.length)),
+    createNumberCell(formatAge(status.timestamp_ms - attempt_ms)),
   ]);
   return setKey(row, `${amendment_hash}-${attempt_ms}`);
 }
@@ -222,18 +230,19 @@ function renderAmendments({ pending_amendments }) {
 }
 
 function createAppRow({ label, app_id, head, is_held, has_equivocated, is_revoked }) {
+  const name = createElement("div", "app-name", [
+    createElement("span", "foreign", label ?? NO_VALUE, label ?? ""),
+    has_equivocated ? createBadge("unreachable", "Equivocated") : "",
+    is_revoked ? createBadge("unreachable", "Revoked") : "",
+  ]);
   const row = createElement("tr", "", [
-    createForeignCell(label ?? NO_VALUE),
+    createElement("td", "", name),
     createNumberCell(formatNumber(head?.sequence)),
     createNumberCell(head ? formatAge(status.timestamp_ms - head.timestamp_ms) : NO_VALUE),
     createHexCell(app_id),
     createHexCell(head?.state_root),
     createNumberCell(formatNumber(head?.signer_count)),
-    createElement("td", "", [
-      has_equivocated ? createBadge("unreachable", "Equivocated") : "",
-      is_revoked ? createBadge("unreachable", "Revoked") : "",
-      is_held ? createBadge("", "Key held here") : "",
-    ]),
+    createElement("td", "", is_held ? createBadge("", "Key held here") : ""),
   ]);
   return setKey(row, app_id);
 }
@@ -242,10 +251,13 @@ function renderApps({ apps: currentApps, last_known_apps, apps_problem }) {
   const apps = apps_problem === null ? currentApps : last_known_apps;
   const filter = findElement("#app-filter").value.trim().toLowerCase();
   const { compare } = new Intl.Collator("en", { numeric: true });
-  const listed = apps
+  const matches = apps
     .filter((app) => `${app.label ?? ""} 0x${app.app_id}`.toLowerCase().includes(filter))
-    .sort((a, b) => b.has_equivocated - a.has_equivocated || compare(a.label, b.label))
-    .slice(0, MAX_APP_ROWS);
+    .sort((a, b) => b.has_equivocated - a.has_equivocated || compare(a.label, b.label));
+  const listed = matches.slice(0, MAX_APP_ROWS);
+  const omittedCount = matches.length - listed.length;
+  findElement("#omitted-apps").hidden = omittedCount === 0;
+  renderText("#omitted-apps", `${formatNumber(omittedCount)} more not shown: use the filter`);
   const count = listed.length < apps.length ? `${listed.length} of ${apps.length}` : apps.length;
   const heads = apps_problem === null ? "verified heads" : `last known heads: ${apps_problem}`;
   renderText("#app-summary", `${count}, with ${heads}`);
