@@ -3,6 +3,7 @@
 use crate::access::WriteAccess;
 use crate::blob_cache::{BlobCache, CacheLookup};
 use crate::budget::{ByteBudget, Reservation};
+use crate::connection_shares::ConnectionShares;
 use crate::download::Download;
 use crate::error::{ApiError, Reason};
 use crate::held_apps::HeldApps;
@@ -54,6 +55,7 @@ pub struct GatewayContext {
     pub is_network_id_pinned: bool,
     pub limits: GatewayLimits,
     pub fast_quorum: Option<usize>,
+    pub connection_shares: Arc<ConnectionShares>,
     pub waiting_writes: WaitingWrites,
     pub write_budget: WriteBudget,
     pub read_budget: Arc<ReadBudget>,
@@ -140,6 +142,7 @@ impl GatewayContext {
             is_network_id_pinned: config.network_id.is_some(),
             limits: config.limits,
             fast_quorum: config.fast_quorum,
+            connection_shares: Arc::new(ConnectionShares::new(max_connections)),
             waiting_writes: WaitingWrites::new(max_connections),
             write_budget: WriteBudget::new(&capacities, max_blob_bytes, queue_timeout),
             read_budget: Arc::new(ReadBudget::new(&capacities, max_blob_bytes)),

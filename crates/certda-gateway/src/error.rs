@@ -110,7 +110,7 @@ pub struct ErrorHeaders(pub [(&'static str, String); 2]);
 
 pub const REASON_HEADER: &str = "certda-error-reason";
 pub const MESSAGE_HEADER: &str = "certda-error-message";
-/// A default nginx refuses a response whose headers exceed 4 KiB.
+/// Some proxies refuse a response whose headers exceed 4 KiB.
 const MAX_MESSAGE_HEADER_BYTES: usize = 1024;
 
 impl ApiError {

@@ -1,139 +1,242 @@
-//! The HTTP connections without a request in progress. At the connection limit, the one that has been
-//! without a write for longest is closed for a new one. It first finishes its response, unless its
-//! client is slow to take that and no other connection can be closed.
+//! The HTTP connections without a request in progress, which are closed for new ones at the connection
+//! limit. Those that have never had a successful write go first. A closed connection finishes its
+//! response, unless its client is slow to take that.
 
-use crate::routes::EVENT_STREAM_TYPE;
-use axum::http::{Method, StatusCode, header};
-use axum::response::Response;
+use axum::http::{Method, StatusCode};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 /// A connection stays open for this long after its acceptance, and after a write. Without it, a full
 /// listen backlog would close every connection after one response.
-const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
+const GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// Replaces `GRACE_PERIOD` beyond the anonymous connections' share. An app's new connection waits in
+/// the listen backlog behind theirs, so the gateway must accept faster than they arrive.
+const CROWDED_GRACE_PERIOD: Duration = Duration::from_millis(50);
+/// `max_connections` divided by this is that share.
+const CONNECTIONS_PER_ANONYMOUS_ONE: usize = 32;
+/// `max_connections` divided by this are closed together, since each takes a turn of the scheduler.
+const CONNECTIONS_PER_EVICTION: usize = 64;
 
-/// From when a connection may be closed, and its index in the order of acceptance.
+/// The end of a connection's `GRACE_PERIOD`, and its index in the order of acceptance.
 type IdleKey = (Instant, u64);
-type IdleTable = Arc<Mutex<BTreeMap<IdleKey, CancellationToken>>>;
+type IdleTable = BTreeMap<IdleKey, CancellationToken>;
 
 #[derive(Default)]
-pub struct IdleConnections {
-    table: IdleTable,
+struct IdleTables {
+    anonymous: IdleTable,
+    writers: IdleTable,
     /// The closing connections that still send a response. A client that pipelines requests can leave
     /// any response unread, even a refusal.
-    downloads: IdleTable,
+    closing: IdleTable,
+}
+
+pub struct IdleConnections {
+    tables: Arc<Mutex<IdleTables>>,
+    anonymous_share: usize,
+    eviction_count: usize,
     connection_count: u64,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    /// The headers of a first request have not arrived.
+    New,
+    Busy,
+    Idle,
+}
+
+struct ActivityState {
+    phase: Phase,
+    has_written: bool,
+    /// Of its last entry in any table.
+    key: IdleKey,
+}
+
 pub struct ConnectionActivity {
-    table: IdleTable,
-    downloads: IdleTable,
-    /// Of its last entry in either table.
-    key: Mutex<IdleKey>,
-    has_request: AtomicBool,
-    /// Whether the latest request has a response, other than an event stream.
-    has_response: AtomicBool,
-    abort_token: CancellationToken,
+    tables: Arc<Mutex<IdleTables>>,
+    state: Mutex<ActivityState>,
+    /// Once it is cancelled, the connection abandons its response.
+    pub abort_token: CancellationToken,
     /// Once it is cancelled, the connection takes no further request.
     pub close_token: CancellationToken,
 }
 
+/// Its connection is busy until this is dropped.
+pub struct BusyGuard(Arc<ConnectionActivity>);
+
 impl IdleConnections {
-    pub fn register_connection(&mut self, close_token: CancellationToken) -> ConnectionActivity {
+    pub fn new(max_connections: usize) -> Self {
+        Self {
+            tables: Arc::default(),
+            anonymous_share: max_connections.div_ceil(CONNECTIONS_PER_ANONYMOUS_ONE),
+            eviction_count: max_connections.div_ceil(CONNECTIONS_PER_EVICTION),
+            connection_count: 0,
+        }
+    }
+
+    pub fn create_activity(&mut self, close_token: CancellationToken) -> ConnectionActivity {
         self.connection_count += 1;
-        let key = (Instant::now() + MIN_IDLE_DURATION, self.connection_count);
-        self.table.lock().insert(key, close_token.clone());
         ConnectionActivity {
-            table: self.table.clone(),
-            downloads: self.downloads.clone(),
-            has_response: AtomicBool::new(false),
+            tables: self.tables.clone(),
+            state: Mutex::new(ActivityState {
+                phase: Phase::New,
+                has_written: false,
+                key: (Instant::now(), self.connection_count),
+            }),
             abort_token: CancellationToken::new(),
-            key: Mutex::new(key),
-            has_request: AtomicBool::new(false),
             close_token,
         }
     }
 
-    pub fn close_oldest_connections(&self, max_count: usize) {
-        if cancel_due_entries(&self.table, max_count) == 0 {
-            cancel_due_entries(&self.downloads, 1);
-        }
+    /// Whether anonymous clients have more idle or closing connections than their share.
+    pub fn is_crowded(&self) -> bool {
+        let tables = self.tables.lock();
+        tables.anonymous.len().max(tables.closing.len()) > self.anonymous_share
+    }
+
+    /// Returns whether it has closed any.
+    pub fn close_oldest_connections(&self) -> bool {
+        let (is_crowded, share) = (self.is_crowded(), self.anonymous_share);
+        let tables = &mut *self.tables.lock();
+        let abort_count = tables.closing.len().saturating_sub(share);
+        let has_aborted = cancel_due_entries(&mut tables.closing, abort_count, share);
+        cancel_due_entries(&mut tables.anonymous, self.eviction_count, share)
+            || has_aborted
+            || (!is_crowded
+                && cancel_due_entries(&mut tables.writers, self.eviction_count, usize::MAX))
+            || cancel_due_entries(&mut tables.closing, 1, share)
     }
 }
 
-/// Returns how many it has cancelled.
-fn cancel_due_entries(table: &IdleTable, max_count: usize) -> usize {
-    let (mut table, now) = (table.lock(), Instant::now());
+/// Cancels up to `max_count` entries whose grace period has ended, which is shorter while `table` has
+/// more than `share`. Returns whether there was any.
+fn cancel_due_entries(table: &mut IdleTable, max_count: usize, share: usize) -> bool {
+    let now = Instant::now();
     let cancel_first = |_| {
-        let entry = table.first_entry().filter(|entry| entry.key().0 <= now)?;
+        let max_end = match table.len() > share {
+            true => now + GRACE_PERIOD - CROWDED_GRACE_PERIOD,
+            false => now,
+        };
+        let entry = (table.first_entry()).filter(|entry| entry.key().0 <= max_end)?;
         entry.remove().cancel();
         Some(())
     };
-    (0..max_count).map_while(cancel_first).count()
+    (0..max_count).map_while(cancel_first).count() > 0
 }
 
 impl ConnectionActivity {
+    /// Starts the grace period. Called just before the first read, so that a busy gateway closes no
+    /// connection whose request it has not looked at.
+    pub fn record_start(&self) {
+        let mut state = self.state.lock();
+        state.key.0 = Instant::now() + GRACE_PERIOD;
+        self.insert_idle_entry(&state);
+    }
+
     /// Whether the headers of a first request have arrived.
     pub fn has_request(&self) -> bool {
-        self.has_request.load(Ordering::Relaxed)
+        self.state.lock().phase != Phase::New
     }
 
-    pub fn record_request(&self) {
-        self.has_request.store(true, Ordering::Relaxed);
-        self.has_response.store(false, Ordering::Relaxed);
-        self.remove_entry(&self.key.lock());
+    pub fn record_request(self: &Arc<Self>) -> BusyGuard {
+        let mut state = self.state.lock();
+        state.phase = Phase::Busy;
+        self.remove_entry(&state.key);
+        BusyGuard(self.clone())
     }
 
-    /// Only a successful write extends the connection's time, or anonymous clients could keep every
-    /// connection with one request a second. A refused client waits before its retry, so its
-    /// connection may be closed at once. Event streams have a limit of their own, and stay open.
-    pub fn record_response(&self, method: &Method, response: &Response) {
-        let content_type = response.headers().get(header::CONTENT_TYPE);
-        if method == Method::GET && content_type.is_some_and(|value| value == EVENT_STREAM_TYPE) {
-            return;
+    /// For a closing connection. Once its last response is complete, that may be abandoned.
+    pub fn record_closing(&self) {
+        let mut state = self.state.lock();
+        if state.phase == Phase::Idle {
+            self.remove_entry(&state.key);
+            state.key.0 = Instant::now() + GRACE_PERIOD;
+            (self.tables.lock().closing).insert(state.key, self.abort_token.clone());
         }
-        self.has_response.store(true, Ordering::Relaxed);
-        // It was closed just as this request arrived.
-        if self.close_token.is_cancelled() {
-            return self.register_download();
-        }
-        let (mut key, status) = (self.key.lock(), response.status());
-        if status == StatusCode::TOO_MANY_REQUESTS {
-            key.0 = Instant::now();
-        } else if status.is_success() && !method.is_safe() {
-            key.0 = Instant::now() + MIN_IDLE_DURATION;
-        }
-        self.table.lock().insert(*key, self.close_token.clone());
     }
 
-    /// For a closing connection. Returns when it must abandon its response, and never before it has one.
-    pub async fn wait_for_abort(&self) {
-        if self.has_response.load(Ordering::Relaxed) {
-            self.register_download();
-        }
-        self.abort_token.cancelled().await;
-    }
-
-    fn register_download(&self) {
-        let mut key = self.key.lock();
-        self.remove_entry(&key);
-        key.0 = Instant::now() + MIN_IDLE_DURATION;
-        self.downloads.lock().insert(*key, self.abort_token.clone());
+    fn insert_idle_entry(&self, state: &ActivityState) {
+        let tables = &mut *self.tables.lock();
+        let table = match state.has_written {
+            true => &mut tables.writers,
+            false => &mut tables.anonymous,
+        };
+        table.insert(state.key, self.close_token.clone());
     }
 
     fn remove_entry(&self, key: &IdleKey) {
-        self.table.lock().remove(key);
-        self.downloads.lock().remove(key);
+        let tables = &mut *self.tables.lock();
+        for table in [
+            &mut tables.anonymous,
+            &mut tables.writers,
+            &mut tables.closing,
+        ] {
+            table.remove(key);
+        }
     }
 }
 
 impl Drop for ConnectionActivity {
     fn drop(&mut self) {
-        self.remove_entry(&self.key.lock());
+        self.remove_entry(&self.state.lock().key);
+    }
+}
+
+impl BusyGuard {
+    /// Only a successful write extends the connection's time, or anonymous clients could keep every
+    /// connection with one request a second. A refused client waits before its retry, so its
+    /// connection may be closed at once.
+    pub fn record_status(&self, method: &Method, status: StatusCode) {
+        let mut state = self.0.state.lock();
+        if status == StatusCode::TOO_MANY_REQUESTS {
+            state.key.0 = Instant::now();
+        } else if status.is_success() && !method.is_safe() {
+            (state.has_written, state.key.0) = (true, Instant::now() + GRACE_PERIOD);
+        }
+    }
+}
+
+impl Drop for BusyGuard {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.phase = Phase::Idle;
+        if self.0.close_token.is_cancelled() {
+            drop(state);
+            self.0.record_closing();
+        } else {
+            self.0.insert_idle_entry(&state);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_connections_beyond_their_share_are_closed_soon_and_before_an_idle_writer() {
+        let mut connections = IdleConnections::new(64);
+        let mut accept_connection = || {
+            let activity = Arc::new(connections.create_activity(CancellationToken::new()));
+            activity.record_start();
+            activity
+        };
+        let writer = accept_connection();
+        (writer.record_request()).record_status(&Method::PUT, StatusCode::OK);
+        tokio::time::advance(10 * GRACE_PERIOD).await;
+        let silent = Vec::from_iter((0..63).map(|_| accept_connection()));
+
+        assert!(!connections.close_oldest_connections());
+        tokio::time::advance(CROWDED_GRACE_PERIOD).await;
+        while connections.is_crowded() {
+            assert!(connections.close_oldest_connections());
+        }
+        let is_closed = |activity: &Arc<ConnectionActivity>| activity.close_token.is_cancelled();
+        assert_eq!(silent.iter().position(|other| !is_closed(other)), Some(61));
+        assert!(!is_closed(&writer));
     }
 }

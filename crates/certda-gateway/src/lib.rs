@@ -1,7 +1,7 @@
 //! The HTTP API and status page of certda.
 //!
 //! A [`Gateway`] is a client of the network that holds zero or more apps' keys. It verifies every
-//! certificate and blob that it returns. A request passes through `server` (connection limits),
+//! certificate and blob that it returns. A request passes through `server` and `connection`,
 //! a handler in `routes`, and for a write `write_steps`: `access` (who may write), `waiting_writes`,
 //! `request_body` and `write_budget`. `memory` sizes the budgets, and `app_scanner` adds and removes the apps.
 //!
@@ -17,6 +17,8 @@ mod blob_response;
 mod body_digest;
 mod budget;
 mod config;
+mod connection;
+mod connection_shares;
 mod context;
 mod directory_cache;
 mod download;

@@ -1,45 +1,27 @@
 //! The listener, its connections, and the order of shutdown.
 
 use crate::app_scanner::AppScanner;
+use crate::connection::serve_connection;
 use crate::context::GatewayContext;
-use crate::half_close::HalfClose;
-use crate::idle_connections::{ConnectionActivity, IdleConnections};
+use crate::idle_connections::IdleConnections;
 use crate::routes::create_router;
 use crate::status::serve_status_refreshes;
-use crate::transfer_deadline::DeadlineStream;
-use crate::trusted_proxies::find_client_address;
 use crate::{GatewayConfig, GatewayLimits, StartError, TrustedProxy};
-use axum::Router;
 use axum::serve::Listener;
 use certda_client::{Client, Reader, Writer};
 use certda_core::AppId;
-use certda_net::ConnectionOwner;
-use futures::TryFutureExt;
-use hyper::Request;
-use hyper::body::Incoming;
-use hyper::server::conn::http1;
-use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 const LISTEN_BACKLOG: u32 = 4096;
-/// Bounds a connection's read buffer, and with it the size of a request's headers.
-const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
-/// Proxies and tracing add to a client's own.
-const MAX_HEADER_COUNT: usize = 256;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// At the connection limit, a further idle connection is closed if none has ended for this long.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
-/// `max_connections` divided by this are closed together, since each takes a turn of the scheduler.
-const CONNECTIONS_PER_EVICTION: usize = 64;
 /// One connection for writes, and one for reads.
 const DESCRIPTORS_PER_VALIDATOR: usize = 2;
 /// For the standard streams, the runtime, the listener, name resolution and the scan for apps.
@@ -122,14 +104,14 @@ impl Gateway {
         let shutdown_token = context.shutdown.clone();
         let mut connections = JoinSet::new();
         let mut shutdown = pin!(shutdown);
-        let mut idle_connections = IdleConnections::default();
+        let mut idle_connections = IdleConnections::new(context.limits.max_connections);
         // Beyond the limit. The later ones wait in the listen backlog.
         let mut accepted: Option<(TcpStream, SocketAddr)> = None;
         loop {
             let has_room = connections.len() < context.limits.max_connections;
             if let Some((socket, address)) = accepted.take_if(|_| has_room) {
                 context.metrics.open_connections.inc();
-                let activity = idle_connections.register_connection(shutdown_token.child_token());
+                let activity = idle_connections.create_activity(shutdown_token.child_token());
                 let (router, activity) = (router.clone(), Arc::new(activity));
                 connections.spawn(serve_connection(
                     socket,
@@ -140,13 +122,7 @@ impl Gateway {
                     activity,
                 ));
             } else if accepted.is_some() {
-                context.waiting_writes.release_connection();
-                idle_connections.close_oldest_connections(
-                    context
-                        .limits
-                        .max_connections
-                        .div_ceil(CONNECTIONS_PER_EVICTION),
-                );
+                release_connections(&context, &idle_connections);
             }
             tokio::select! {
                 biased;
@@ -184,6 +160,18 @@ impl Gateway {
     }
 }
 
+/// For a connection beyond the limit. Anonymous clients above their shares give way before an app does.
+fn release_connections(context: &GatewayContext, idle_connections: &IdleConnections) {
+    let has_closed = idle_connections.close_oldest_connections();
+    if idle_connections.is_crowded() || context.connection_shares.has_excess_reads() {
+        if !has_closed {
+            context.connection_shares.displace_excess_read();
+        }
+    } else {
+        context.waiting_writes.release_connection();
+    }
+}
+
 fn bind_listener(address: SocketAddr) -> std::io::Result<(TcpListener, SocketAddr)> {
     let socket = match address {
         SocketAddr::V4(_) => TcpSocket::new_v4()?,
@@ -213,64 +201,4 @@ fn lower_connection_limit(limits: &mut GatewayLimits, validator_count: usize) {
             "the limit on open descriptors lowers --max-connections"
         );
     }
-}
-
-async fn serve_connection(
-    mut socket: TcpStream,
-    peer: IpAddr,
-    trusted_proxies: Arc<[TrustedProxy]>,
-    router: Router,
-    client_timeout: Duration,
-    activity: Arc<ConnectionActivity>,
-) {
-    let router = TowerToHyperService::new(router);
-    let half_close = HalfClose::default();
-    let service = service_fn(|mut request: Request<Incoming>| {
-        let client = find_client_address(&trusted_proxies, peer, request.headers());
-        (request.extensions_mut()).insert(ConnectionOwner::from_source(client));
-        activity.record_request();
-        let (activity, method) = (activity.clone(), request.method().clone());
-        (router.call(half_close.observe_request(request)))
-            .inspect_ok(move |response| activity.record_response(&method, response))
-    });
-    let result = {
-        let stream =
-            TokioIo::new(half_close.wrap_stream(DeadlineStream::new(&mut socket, client_timeout)));
-        let mut connection = pin!(
-            http1::Builder::new()
-                .timer(TokioTimer::new())
-                .header_read_timeout(client_timeout)
-                .max_headers(MAX_HEADER_COUNT)
-                .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
-                .serve_connection(stream, service)
-        );
-        match activity
-            .close_token
-            .run_until_cancelled(&mut connection)
-            .await
-        {
-            Some(result) => result,
-            // A graceful shutdown would wait for the rest of partial headers.
-            None if !activity.has_request() => return,
-            None => {
-                connection.as_mut().graceful_shutdown();
-                tokio::select! {
-                    biased;
-                    result = connection => result,
-                    () = activity.wait_for_abort() => return,
-                }
-            }
-        }
-    };
-    if let Err(error) = result {
-        return tracing::debug!(%error, "HTTP connection failed");
-    }
-    // Closing a socket with unread input resets it, and a client that is still sending a refused
-    // body would see the reset instead of the refusal.
-    let discard_input = async {
-        socket.shutdown().await?;
-        tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
-    };
-    let linger = tokio::time::timeout(LINGER_TIMEOUT, discard_input);
-    activity.close_token.run_until_cancelled(linger).await;
 }

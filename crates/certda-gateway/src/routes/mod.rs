@@ -1,5 +1,6 @@
 //! The route table. The OpenAPI description is generated from the same handlers.
 
+mod admission;
 mod alt_da;
 mod alt_da_commitment;
 mod alt_da_path;
@@ -15,6 +16,7 @@ mod query_names;
 mod range_proof;
 mod reads;
 mod schemas;
+mod unread_body;
 mod writes;
 
 pub use alt_da_commitment::parse_commitment;
@@ -86,6 +88,10 @@ pub fn create_router(context: Arc<GatewayContext>) -> Router {
         .layer(middleware::from_fn(headers::check_if_match))
         .layer(middleware::from_fn_with_state(
             context.clone(),
+            admission::admit_request,
+        ))
+        .layer(middleware::from_fn_with_state(
+            context.clone(),
             observe_request,
         ))
         .with_state(context);
@@ -101,6 +107,7 @@ pub fn create_router(context: Arc<GatewayContext>) -> Router {
             alt_da_path::move_read_errors_to_headers,
         ))
         .layer(middleware::from_fn(headers::add_response_headers))
+        .layer(middleware::from_fn(unread_body::close_after_unread_body))
 }
 
 async fn observe_request(State(context): SharedContext, request: Request, next: Next) -> Response {

@@ -326,10 +326,8 @@ async fn unread_refusals_on_every_connection_delay_no_write() {
     result.expect("unread refusals hold every connection");
 }
 
-/// A read that waits for the validators or for a budget is never closed for a new connection.
 #[tokio::test]
-#[should_panic(expected = "known issue: waiting reads hold every connection")]
-async fn known_issue_waiting_reads_on_every_connection_delay_a_new_one() {
+async fn waiting_reads_on_every_connection_delay_no_new_one() {
     let network = TestNetwork::start();
     let options = "--app-dir apps/app-0 --max-connections 1 --timeout 10m";
     let gateway = network.start_gateway(options).await;
@@ -338,7 +336,78 @@ async fn known_issue_waiting_reads_on_every_connection_delay_a_new_one() {
     let _read = gateway.begin_request("GET", path, "Accept: */*").await;
     let health = expect_json(gateway.get("/health"));
     let result = tokio::time::timeout(std::time::Duration::from_secs(5), health).await;
-    result.expect("known issue: waiting reads hold every connection");
+    result.expect("waiting reads hold every connection");
+}
+
+#[tokio::test]
+async fn writes_take_the_connections_of_waiting_reads() {
+    const CONNECTION_COUNT: usize = 64;
+    let network = TestNetwork::start();
+    let options = format!(
+        "--app-dir apps/app-0 --max-connections {CONNECTION_COUNT} --timeout 10m --client-timeout 10m"
+    );
+    let gateway = network.start_gateway(&options).await;
+    network.run_localnet("pause 0-1");
+    let mut reads = Vec::new();
+    for index in 0..4 * CONNECTION_COUNT {
+        let path = format!("/v1/blobs/{index:064x}");
+        reads.push(gateway.begin_request("GET", &path, "Accept: */*").await);
+    }
+    expect_error(gateway.get("/v1/apps"), 429, "overloaded").await;
+    expect_json(gateway.get("/health")).await;
+
+    let mut uploads = Vec::new();
+    for _ in 0..CONNECTION_COUNT - 2 {
+        let mut upload = (gateway.begin_request("PUT", BLOB_PATH, EXPECT_HEADERS)).await;
+        let result = tokio::time::timeout(std::time::Duration::from_secs(20), upload.read_u8());
+        (result.await.expect("waiting reads hold the connections")).unwrap();
+        uploads.push(upload);
+    }
+    network.run_localnet("resume 0-1");
+    for mut upload in uploads {
+        upload.write_all(b"x").await.unwrap();
+        let response = read_until_closed(upload).await;
+        assert!(response.contains("HTTP/1.1 200"), "{response}");
+    }
+}
+
+#[tokio::test]
+async fn only_a_response_that_leaves_a_body_unread_closes_its_connection() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    let foreign_path = format!("/v1/apps/{STATE_ROOT}/blobs");
+    let (length, chunked) = ("Content-Length: 1", "Transfer-Encoding: chunked");
+    for (path, header, body, is_closed) in [
+        (BLOB_PATH, length, "x", false),
+        (BLOB_PATH, chunked, "1\r\nx\r\n0\r\n\r\n", false),
+        (&foreign_path, "Content-Length: 0", "", false),
+        (&foreign_path, length, "", true),
+        (&foreign_path, chunked, "1\r\nx\r\n", true),
+        ("/unknown", length, "", true),
+    ] {
+        let mut socket = gateway.begin_request("PUT", path, header).await;
+        socket.write_all(body.as_bytes()).await.unwrap();
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") {
+            head.push(socket.read_u8().await.unwrap().into());
+        }
+        assert_eq!(head.contains("connection: close"), is_closed, "{head}");
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_sends_its_whole_body_slowly_gets_the_refusal() {
+    const CHUNK_BYTES: usize = 16 << 10;
+    const CHUNK_COUNT: usize = 30;
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("").await;
+    let header = format!("Content-Length: {}", CHUNK_BYTES * CHUNK_COUNT);
+    let mut socket = gateway.begin_request("PUT", "/put", &header).await;
+    for _ in 0..CHUNK_COUNT {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        socket.write_all(&[0; CHUNK_BYTES]).await.unwrap();
+    }
+    assert!(read_until_closed(socket).await.starts_with("HTTP/1.1 403"));
 }
 
 #[tokio::test]

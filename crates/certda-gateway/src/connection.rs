@@ -1,0 +1,114 @@
+//! One HTTP connection, from its acceptance until its socket is closed.
+
+use crate::TrustedProxy;
+use crate::half_close::HalfClose;
+use crate::idle_connections::ConnectionActivity;
+use crate::transfer_deadline::{DeadlineStream, TransferDeadline};
+use crate::trusted_proxies::find_client_address;
+use axum::Router;
+use axum::body::Body;
+use axum::response::Response;
+use certda_net::ConnectionOwner;
+use futures::TryFutureExt;
+use http_body_util::BodyExt;
+use hyper::Request;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use std::io;
+use std::net::IpAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout_at;
+use tokio_util::sync::CancellationToken;
+
+/// Bounds a connection's read buffer, and with it the size of a request's headers.
+const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
+/// Proxies and tracing add to a client's own.
+const MAX_HEADER_COUNT: usize = 256;
+const DISCARD_BUFFER_BYTES: usize = 16 << 10;
+
+/// An extension of every request. Cancelling it closes the connection at once.
+#[derive(Clone)]
+pub struct AbortToken(pub CancellationToken);
+
+/// Keeps `guard` until the connection has taken the last frame of `response`.
+pub fn attach_body_guard(response: Response, guard: impl Send + 'static) -> Response {
+    // Unlike `map_frame`, this keeps the body's length.
+    let keep_guard = move |error| {
+        let _guard = &guard;
+        error
+    };
+    response.map(|body| Body::new(body.map_err(keep_guard)))
+}
+
+pub async fn serve_connection(
+    mut socket: TcpStream,
+    peer: IpAddr,
+    trusted_proxies: Arc<[TrustedProxy]>,
+    router: Router,
+    client_timeout: Duration,
+    activity: Arc<ConnectionActivity>,
+) {
+    let router = TowerToHyperService::new(router);
+    let half_close = HalfClose::default();
+    let service = service_fn(|mut request: Request<Incoming>| {
+        let client = find_client_address(&trusted_proxies, peer, request.headers());
+        (request.extensions_mut()).insert(ConnectionOwner::from_source(client));
+        (request.extensions_mut()).insert(AbortToken(activity.abort_token.clone()));
+        let (busy_guard, method) = (activity.record_request(), request.method().clone());
+        (router.call(half_close.observe_request(request))).map_ok(move |response| {
+            busy_guard.record_status(&method, response.status());
+            attach_body_guard(response, busy_guard)
+        })
+    });
+    let exchange = async {
+        // The socket's first event also reports the input that has arrived.
+        socket.writable().await.ok()?;
+        activity.record_start();
+        let stream =
+            TokioIo::new(half_close.wrap_stream(DeadlineStream::new(&mut socket, client_timeout)));
+        let mut connection = pin!(
+            http1::Builder::new()
+                .timer(TokioTimer::new())
+                .header_read_timeout(client_timeout)
+                .max_headers(MAX_HEADER_COUNT)
+                .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
+                .serve_connection(stream, service)
+        );
+        let result = match (activity.close_token.run_until_cancelled(&mut connection)).await {
+            Some(result) => result,
+            // A graceful shutdown would wait for the rest of partial headers.
+            None if !activity.has_request() => return None,
+            None => {
+                connection.as_mut().graceful_shutdown();
+                activity.record_closing();
+                connection.await
+            }
+        };
+        (result.inspect_err(|error| tracing::debug!(%error, "HTTP connection failed"))).ok()
+    };
+    if activity.abort_token.run_until_cancelled(exchange).await == Some(Some(())) {
+        let discard = discard_input(&mut socket, client_timeout);
+        activity.close_token.run_until_cancelled(discard).await;
+    }
+}
+
+/// Closing a socket with unread input resets it, and a client that sends its whole body before it
+/// reads would see the reset instead of a refusal.
+async fn discard_input(socket: &mut TcpStream, client_timeout: Duration) -> io::Result<()> {
+    socket.shutdown().await?;
+    let mut deadline = TransferDeadline::start(client_timeout);
+    let mut buffer = vec![0; DISCARD_BUFFER_BYTES];
+    while let byte_count @ 1.. =
+        timeout_at(deadline.get_expiry(), socket.read(&mut buffer)).await??
+    {
+        deadline.record_progress(byte_count);
+    }
+    Ok(())
+}

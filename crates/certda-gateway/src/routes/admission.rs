@@ -1,0 +1,33 @@
+//! Charges each request to the [shares of the connections](crate::connection_shares).
+
+use super::SharedContext;
+use crate::connection::{AbortToken, attach_body_guard};
+use axum::Extension;
+use axum::extract::{Request, State};
+use axum::http::header;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use certda_net::ConnectionOwner;
+
+/// They end within seconds. If readers could get them refused, a proxy would disable the gateway.
+const EXEMPT_PATHS: [&str; 3] = ["/health", "/ready", "/metrics"];
+
+pub async fn admit_request(
+    State(context): SharedContext,
+    Extension(source): Extension<ConnectionOwner>,
+    Extension(AbortToken(abort_token)): Extension<AbortToken>,
+    request: Request,
+    next: Next,
+) -> Response {
+    if !request.method().is_safe() {
+        let _permit = context.connection_shares.admit_write();
+        return next.run(request).await;
+    }
+    if EXEMPT_PATHS.contains(&request.uri().path()) {
+        return next.run(request).await;
+    }
+    match context.connection_shares.admit_read(source, abort_token) {
+        Ok(permit) => attach_body_guard(next.run(request).await, permit),
+        Err(refusal) => ([(header::CONNECTION, "close")], refusal).into_response(),
+    }
+}
