@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: [u8; 6] = *b"certda";
 /// What this build writes. It reads every version from 1 on.
-pub(crate) const FORMAT_VERSION: u16 = 4;
+pub(crate) const FORMAT_VERSION: u16 = 5;
 
 pub(crate) fn seal_value(value: &impl BorshSerialize) -> Vec<u8> {
     let mut bytes = encode(&(MAGIC, FORMAT_VERSION, encode(value)));
@@ -49,11 +49,11 @@ mod tests {
     #[test]
     fn another_version_is_an_error_and_a_flipped_version_is_damage() {
         let mut bytes = seal_value(&7u8);
-        bytes[MAGIC.len()] = 5;
+        bytes[MAGIC.len()] = 6;
         assert_eq!(unseal_value::<u8>(&bytes, "format").unwrap(), None);
         bytes.truncate(bytes.len() - 8);
         encode_into(&xxh3_64(&bytes), &mut bytes);
         let error = unseal_value::<u8>(&bytes, "format").unwrap_err();
-        assert!(error.to_string().contains("format version 5"));
+        assert!(error.to_string().contains("format version 6"));
     }
 }

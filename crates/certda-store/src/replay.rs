@@ -3,7 +3,7 @@
 use crate::commit_marker::check_commit_markers;
 use crate::directories::SegmentFiles;
 use crate::disk::{BLOCK_BYTES, Disk, DiskFile};
-use crate::envelope::{FORMAT_VERSION, read_version};
+use crate::envelope::read_version;
 use crate::error::{is_corrupt_index, is_disk_full, report_corrupt_index};
 use crate::index::Index;
 use crate::index_origin::check_index_origin;
@@ -25,6 +25,8 @@ use std::{collections::BTreeSet, io, mem};
 
 /// Each checkpoint of a rebuild also checks its memory against the limit for a full disk.
 const REBUILD_CHECKPOINT_RECORD_COUNT: u64 = 60_000;
+/// From this format version on, a loaded checkpoint has its final locks before the replay.
+const MIN_UNCONVERTED_VERSION: u16 = 4;
 
 /// Returns an index of everything durable in the log. Signs of lost locks go into `mark`, which
 /// must be saved before the next checkpoint erases them.
@@ -60,7 +62,7 @@ pub(crate) fn recover_index(
     } else {
         load_index(disk, schedule).and_then(|mut index| {
             check_index_origin(&index, disk, owner, mark)?;
-            is_checkpoint_intact = index.loaded_version == FORMAT_VERSION;
+            is_checkpoint_intact = index.loaded_version >= MIN_UNCONVERTED_VERSION;
             convert_uncertified_list(&mut index, files, &network.codec())?;
             // A restore that leaves the anchor as it is can affect only the last segment.
             index.schedule_verification(index.loaded_segment_id);

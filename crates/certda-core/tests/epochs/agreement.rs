@@ -424,17 +424,6 @@ fn a_phase_decodes_from_the_flag_that_release_0_3_0_stored() {
     }
 }
 
-/// The data directory still has format version 4, so release 0.3.0 takes this record for damage.
-#[test]
-#[should_panic(expected = "known issue: release 0.3.0 cannot decode a decision")]
-fn known_issue_a_decision_decodes_as_the_flag_of_release_0_3_0() {
-    let result = decode::<bool>(&encode(&AgreementPhase::Decided));
-    assert!(
-        result.is_ok(),
-        "known issue: release 0.3.0 cannot decode a decision"
-    );
-}
-
 #[test]
 fn a_recovering_validator_signs_nothing_in_any_epoch() {
     let [first, second, ..] = create_networks();

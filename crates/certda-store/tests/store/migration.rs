@@ -4,13 +4,13 @@ use crate::fixture::*;
 use crate::model::{check_store, check_usage};
 use crate::portable_disk::wrap_portable_disk;
 use crate::stored_formats::{Content, WRITE_TIME, check_content, copy_data_directory};
-use crate::{version_2, version_3};
+use crate::{version_2, version_3, version_4};
 use certda_core::*;
 use certda_store::{Disk, MemoryDisk, OpenedStore, Store, StoreError, open_directory};
 use std::sync::Arc;
 use std::time::Duration;
 
-const CURRENT_VERSION: u16 = 4;
+const CURRENT_VERSION: u16 = 5;
 
 fn load_version_1_disk() -> MemoryDisk {
     load_disk(&copy_data_directory())
@@ -150,6 +150,13 @@ fn a_crash_at_any_write_of_the_migration_from_version_3_loses_nothing() {
     check_interrupted_migration(&directory, 3, name, |content, opened| {
         version_3::check_extended_content(content, opened, &[], &[]);
     });
+}
+
+/// Release 0.3.0 refuses the mark's version, so it never takes a later kind of record for damage.
+#[test]
+fn a_crash_at_any_write_of_the_migration_from_version_4_loses_nothing() {
+    let (directory, name) = (version_4::copy_fixture(), "segment-0000000009.log");
+    check_interrupted_migration(&directory, 4, name, version_4::check_fixture_content);
 }
 
 #[test]

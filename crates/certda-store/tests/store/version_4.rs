@@ -9,6 +9,7 @@ use crate::stored_formats::Content;
 use crate::version_2::create_new_chains;
 use crate::version_3::{self, check_extended_content};
 use certda_core::*;
+use certda_store::OpenedStore;
 use std::collections::BTreeSet;
 use std::{path::Path, time::Duration};
 
@@ -125,37 +126,46 @@ fn the_fixture_has_every_record_kind_of_version_4() {
     assert_eq!(tags, (0..=18).collect());
 }
 
+pub fn copy_fixture() -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    dircpy::copy_dir(FIXTURE_PATH, directory.path()).unwrap();
+    directory
+}
+
+pub fn check_fixture_content(content: &Content, opened: &OpenedStore) {
+    let chains = create_new_chains(&content.network, NEW_APPS);
+    let records = Vec::from_iter(chains.iter().flat_map(|chain| create_new_records(chain)));
+    check_extended_content(content, opened, &chains, &records);
+    for chain in &chains {
+        let app = &opened.apps[&chain[0].header.app_id];
+        // The mark has ended the intent of version 3.
+        assert_eq!(app.intents.mark, Some(create_mark(chain)));
+        assert_eq!(app.intents.accepted, create_intents(chain));
+        assert_eq!(app.locks[0].proposal.kind, ProposalKind::Replacement);
+        let has_intent =
+            |vote: &BlobProposal| matches!(vote.authorization, Authorization::Intent(_));
+        assert!(app.unresolved.earlier_blobs.values().any(has_intent));
+        assert_eq!(app.unresolved.renewals.len(), 1);
+        let delegated = &opened.apps[&create_delegated_records(chain)[0].app_id().unwrap()];
+        let ranks = [
+            delegated.locks[0].proposal.get_key_rank(),
+            delegated.get_key_rank(),
+        ];
+        assert_eq!(ranks.map(KeyRank::get_serial_number), [13, 14]);
+    }
+}
+
 #[test]
 fn the_fixture_opens_whole_with_its_index_and_without() {
     let content = Content::new();
-    let chains = create_new_chains(&content.network, NEW_APPS);
-    let records = Vec::from_iter(chains.iter().flat_map(|chain| create_new_records(chain)));
     for has_index in [true, false] {
-        let directory = tempfile::tempdir().unwrap();
-        dircpy::copy_dir(FIXTURE_PATH, directory.path()).unwrap();
+        let directory = copy_fixture();
         let disk = open_portable_disk(directory.path());
         if !has_index {
             disk.remove_index().unwrap();
         }
         let opened = content.open_store(disk);
         assert_eq!(opened.lock_loss.is_none(), has_index);
-        check_extended_content(&content, &opened, &chains, &records);
-        for chain in &chains {
-            let app = &opened.apps[&chain[0].header.app_id];
-            // The mark has ended the intent of version 3.
-            assert_eq!(app.intents.mark, Some(create_mark(chain)));
-            assert_eq!(app.intents.accepted, create_intents(chain));
-            assert_eq!(app.locks[0].proposal.kind, ProposalKind::Replacement);
-            let has_intent =
-                |vote: &BlobProposal| matches!(vote.authorization, Authorization::Intent(_));
-            assert!(app.unresolved.earlier_blobs.values().any(has_intent));
-            assert_eq!(app.unresolved.renewals.len(), 1);
-            let delegated = &opened.apps[&create_delegated_records(chain)[0].app_id().unwrap()];
-            let ranks = [
-                delegated.locks[0].proposal.get_key_rank(),
-                delegated.get_key_rank(),
-            ];
-            assert_eq!(ranks.map(KeyRank::get_serial_number), [13, 14]);
-        }
+        check_fixture_content(&content, &opened);
     }
 }

@@ -22,7 +22,7 @@ fn edit_envelope(bytes: &mut [u8], offset: usize, value: &[u8]) {
     bytes[end..][..8].copy_from_slice(&checksum.to_le_bytes());
 }
 
-/// A copy counts as a restored backup. This gives the mark, the only segment and the index the
+/// A copy counts as a restored backup. This gives the mark, the last segment and the index the
 /// identities of the copied files, so that they open as the originals would. See docs/storage.md.
 fn rebind_data_directory(path: &Path) {
     let disk = open_directory(path).unwrap();
@@ -34,7 +34,11 @@ fn rebind_data_directory(path: &Path) {
     edit_envelope(&mut mark, PAYLOAD_OFFSET + 8, &encode(&identity));
     fs::write(path.join("format"), mark).unwrap();
 
-    let (segment_id, name) = (1u32, "segment-0000000001.log");
+    let names = disk.list_files().unwrap();
+    let name = (names.iter().filter(|name| name.starts_with("segment-")))
+        .max()
+        .unwrap();
+    let segment_id: u32 = name["segment-".len()..][..10].parse().unwrap();
     let identity = get_identity(name);
     let salt = xxh3_64(&encode(&(
         identity.inode,
