@@ -93,6 +93,40 @@ fn replays_and_exports_that_missed_blocks_exit_with_4() {
     }
 }
 
+/// The validators delete the states that show where `--since` starts.
+#[test]
+fn an_export_resumes_with_its_start_time_after_its_first_blocks_have_expired() {
+    let workspace = Workspace::with_localnet(NETWORK_FLAGS);
+    post_blocks(&workspace, 0..2);
+    let head = workspace.run_json(&format!("head --app-id {}", workspace.get_app_id()));
+    let since = head["timestamp_ms"].as_u64().unwrap() + 1;
+    let format_replay = |directory: &str, since: u64| {
+        format!("audit replay --all --since {since} --output-dir {directory}")
+    };
+    workspace.run_json(&format_replay("empty", since));
+    post_blocks(&workspace, 2..4);
+    assert_eq!(
+        workspace.run_json(&format_replay("export", since))["block_count"],
+        2
+    );
+    wait_until_expired(&workspace, 2);
+    wait_until_expired(&workspace, 3);
+    let list_ranges = || run_lines(&workspace, "audit replay --all --list", 4);
+    wait_until(|| list_ranges()[0]["last_sequence"] == 3);
+    post_blocks(&workspace, 4..5);
+
+    assert_eq!(
+        workspace.run_json(&format_replay("export", since))["block_count"],
+        1
+    );
+    // An earlier time includes sequence 1, and a refused run records no time.
+    for _ in 0..2 {
+        run_lines(&workspace, &format_replay("export", since - 1), 2);
+    }
+    let lines = run_lines(&workspace, &format_replay("empty", since), 4);
+    assert_eq!(lines[0]["missed_count"], 2);
+}
+
 /// Offline, the verifier's clock may be behind that of validators who saw the block expire.
 #[test]
 fn a_false_expiry_fails_and_the_local_clock_does_not_decide_the_verdict() {

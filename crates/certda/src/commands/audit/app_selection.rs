@@ -23,8 +23,10 @@ pub struct SelectedApp {
     pub state_count: u64,
     /// The sequence after the last one that may have been acknowledged without a submitted certificate, or 0.
     pub locked_end_sequence: u64,
-    /// Where `--since` starts.
+    /// Where `--since` starts. Among deleted states, this is the earliest possible sequence.
     pub first_sequence: Option<u64>,
+    /// The time of `--since`.
+    pub since: Option<Timestamp>,
     /// Whether the validators have neither a grant nor a state of it.
     pub is_unknown: bool,
 }
@@ -179,6 +181,7 @@ impl AppSelector {
             state_count,
             locked_end_sequence: view.highest_locked_sequence.map_or(0, |last| last + 1),
             first_sequence,
+            since: self.since,
             is_unknown: view.grant.is_none() && view.head.is_none(),
         })
     }

@@ -18,7 +18,7 @@ use crate::input::read_certificate;
 use crate::units::{parse_positive_duration, parse_size};
 use anyhow::{Context, Result, ensure};
 use certda_client::{ReplayItem, ReplayOptions, create_directory, write_file_atomically};
-use certda_core::{AppId, Artifact, Certificate, Network, SharedNetwork};
+use certda_core::{AppId, Artifact, Certificate, Network, SharedNetwork, Timestamp};
 use certda_net::{JobClass, get_system_environment};
 use futures::future::{BoxFuture, FutureExt};
 use std::collections::BTreeMap;
@@ -201,6 +201,12 @@ impl Export {
             options.from = app.next_sequence;
             options.previous = self.position.last_headers.get(&app_id).copied();
         }
+    }
+
+    /// A sequence before which an earlier run has found no state of `app_id` dated `since` or later.
+    pub fn find_recorded_start(&self, app_id: AppId, since: Option<Timestamp>) -> Option<u64> {
+        let request = self.position.requests.get(&app_id)?;
+        (request.since_ms? <= since?.0).then_some(request.first_sequence)
     }
 
     /// Replaces the fields of `request` that an earlier run has determined.

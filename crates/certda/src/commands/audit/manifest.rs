@@ -72,6 +72,10 @@ pub struct AppRequest {
     pub undated_end_sequence: u64,
     /// The numeric start of the app's export. Until that has begun, a later run can only lower it.
     pub first_sequence: u64,
+    /// The earliest `--since` that has started at `first_sequence` or later. Once the validators have
+    /// deleted the states around that time, they cannot show this again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since_ms: Option<u64>,
     /// The sequence after the last one that the latest run had to verify, or 0 if it had none.
     pub end_sequence: u64,
 }

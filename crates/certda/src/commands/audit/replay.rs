@@ -196,9 +196,12 @@ fn describe_expired_range(app_id: AppId, first_sequence: u64, last_sequence: u64
 impl Replay {
     /// Only the first listing has a `start_time`. An app that appears later had no state then.
     fn add_apps(&mut self, apps: Vec<SelectedApp>, start_time: Option<Timestamp>) {
-        for app in apps {
+        for mut app in apps {
             let app_id = app.app_id;
             if !self.apps.contains_key(&app_id) {
+                let recorded_start = (self.export.as_ref())
+                    .and_then(|export| export.find_recorded_start(app_id, app.since));
+                app.first_sequence = app.first_sequence.max(recorded_start);
                 let request = AppRequest {
                     initial_state_count: start_time.map_or(0, |_| app.state_count),
                     initial_time_ms: start_time.map_or(0, |time| time.0),
@@ -207,10 +210,15 @@ impl Replay {
                     first_sequence: (app.first_sequence)
                         .or(self.arguments.get_from_sequence())
                         .unwrap_or(0),
+                    since_ms: None,
                     end_sequence: 0,
                 };
-                let request = (self.export.as_ref())
+                let mut request = (self.export.as_ref())
                     .map_or(request, |export| export.resume_request(app_id, request));
+                if app.first_sequence >= Some(request.first_sequence) {
+                    let since_ms = app.since.map(|since| since.0);
+                    request.since_ms = request.since_ms.into_iter().chain(since_ms).min();
+                }
                 self.add_app(app, request, start_time);
             }
         }
@@ -257,6 +265,7 @@ impl Replay {
             locked_end_sequence,
             first_sequence,
             is_unknown,
+            ..
         } = app;
         if let Some(since_sequence) = first_sequence
             && let Some(exported) = (self.export.as_ref()).and_then(|export| export.get_app(app_id))
@@ -264,7 +273,7 @@ impl Replay {
         {
             self.first_error.get_or_insert(ExitReason::Usage.to_error(format!(
                 "--since starts at sequence {since_sequence} of app {app_id}, and its export at {}; \
-                 use another --output-dir",
+                 omit --since, or use another --output-dir",
                 exported.first_sequence
             )));
         }
