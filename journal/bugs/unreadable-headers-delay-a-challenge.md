@@ -8,6 +8,10 @@
 
 **Fix.** With `--submitted`, it first reads the pending blocks of that state's chain, and saves the links. It skips the other blocks if a challenge is then ready.
 
-**What remains.** A run without a ready challenge still waits for all of them. By calculation that is 8 minutes with 4 validators, and 9 hours with 100, of which 33 are silent. So under this attack an invalid block must be stored for that long to be found. A lower `--timeout` shortens it in proportion. Reading the most widely locked headers first would leave only the 640 that liars can claim too. That was not built.
+A run without a ready challenge still waited for all of them: by calculation 9 hours with 100 validators, of which 33 are silent. But a certificate has k correct signers. So the command now reads the blocks
+that k answering validators have signed before the others, and the first unavailable one of those others ends the run. They count as unread, so the run does not pass.
 
-**Tests.** `a_ready_challenge_does_not_wait_for_unreadable_later_blocks`, and `known_issue_unreadable_headers_*` for what remains.
+**What remains.** Liars can claim a lock on a header that one correct validator has, for up to 640 headers. By calculation those take 40 minutes with 100 validators, which is far below a usual retention.
+A block whose correct signers are silent may not be tried beside unreadable ones, until those signers answer.
+
+**Tests.** `a_ready_challenge_does_not_wait_for_unreadable_later_blocks` and `unreadable_headers_prolong_a_check_by_one_timeout`. The latter counts the reads that time out, where the earlier known-issue test measured the duration.

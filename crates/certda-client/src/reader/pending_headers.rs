@@ -14,6 +14,16 @@ impl Reader {
     /// Unlike [`AppView::pending`](super::AppView::pending), it waits for more than a quorum, and
     /// liars cannot displace a header. They can add only one that the app has signed.
     pub async fn list_pending_headers(&self, app_id: AppId) -> Result<Vec<StateHeader>, ReadError> {
+        let signer_counts = self.count_pending_signers(app_id).await?;
+        Ok(signer_counts.into_keys().collect())
+    }
+
+    /// For each header of [`Self::list_pending_headers`], the validators whose answers show a lock on
+    /// it or a head that has reached it. Below `k`, it has a certificate only if a correct signer is silent.
+    pub async fn count_pending_signers(
+        &self,
+        app_id: AppId,
+    ) -> Result<BTreeMap<StateHeader, usize>, ReadError> {
         let thresholds = self.client.network.thresholds();
         let list_headers = |attempt| async move {
             let request = Request::GetStates {
@@ -47,7 +57,7 @@ fn select_possible_headers(
     mut verifier: ClaimVerifier,
     app_id: AppId,
     answers: &BTreeMap<ValidatorIndex, AppState>,
-) -> Vec<StateHeader> {
+) -> BTreeMap<StateHeader, usize> {
     let thresholds = verifier.network().thresholds();
     let mut groups = BTreeMap::<StateHeader, BTreeMap<_, _>>::new();
     for (validator, state) in answers {
@@ -56,15 +66,16 @@ fn select_possible_headers(
             group.insert(*validator, &lock.proposal);
         }
     }
-    groups.retain(|header, group| {
+    let count_signers = |(header, group): (StateHeader, BTreeMap<ValidatorIndex, _>)| {
         let (ahead, behind): (Vec<_>, Vec<_>) =
             (answers.iter()).partition(|(_, state)| state.next_sequence() > header.sequence);
-        let deniers = behind.iter().filter(|(own, _)| !group.contains_key(own));
-        let possible_signer_count = thresholds.validator_count() - deniers.count();
-        let proposals: Vec<Claim<_>> = Vec::from_iter(group.clone());
-        ahead.len() < thresholds.quorum()
-            && possible_signer_count >= thresholds.data_fragment_count()
-            && verifier.find_valid_proposal(app_id, &proposals).is_some()
-    });
-    groups.into_keys().collect()
+        let deniers = behind.iter().filter(|(own, _)| !group.contains_key(*own));
+        let denier_count = deniers.count();
+        let proposals: Vec<Claim<_>> = Vec::from_iter(group);
+        let is_possible = ahead.len() < thresholds.quorum()
+            && thresholds.validator_count() - denier_count >= thresholds.data_fragment_count()
+            && verifier.find_valid_proposal(app_id, &proposals).is_some();
+        is_possible.then_some((header, answers.len() - denier_count))
+    };
+    groups.into_iter().filter_map(count_signers).collect()
 }

@@ -8,7 +8,7 @@ use certda_client::{Client, KeyRole, read_key_file, read_network_file};
 use certda_core::*;
 use certda_net::get_system_environment;
 use serde_json::json;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// Validator 2 locks a rival. Validator 3 votes for an invalid block and its successor and then stops,
 /// like a liar. Returns both headers, and saves the successor's certificate as `successor`.
@@ -152,22 +152,24 @@ fn lock_unreadable_header(workspace: &Workspace, previous: Option<StateHeader>) 
 }
 
 #[test]
-fn known_issue_unreadable_headers_prolong_a_check_by_many_timeouts() {
+fn unreadable_headers_prolong_a_check_by_one_timeout() {
     let workspace = Workspace::with_localnet("--apps 1 --vote-window 10m");
-    workspace.run_json("localnet kill --dir net 3");
-    (0..64).fold(None, |previous, _| {
-        Some(lock_unreadable_header(&workspace, previous))
+    let [_, successor] = hide_invalid_block(&workspace);
+    let app_id = successor.app_id;
+    let check = format!("audit check-pending --app-id {app_id} --json --output-dir");
+    let run_check = |options: &str| workspace.run_command(&format!("{check} {options}"));
+    wait_until(|| run_check("first").status.code() == Some(5));
+    (0..64).fold(successor, |previous, _| {
+        lock_unreadable_header(&workspace, Some(previous))
     });
-    let app_id = workspace.get_app_id();
-    let check = format!("audit check-pending --app-id {app_id} --output-dir evidence --json");
-    let mut duration = Duration::ZERO;
-    wait_until(|| {
-        let started_at = Instant::now();
-        let output = workspace.run_command(&format!("{check} --timeout 1s"));
-        duration = started_at.elapsed();
-        String::from_utf8_lossy(&output.stdout).contains("\"unread_count\":64")
-    });
-    assert!(duration > Duration::from_secs(2), "{duration:?}");
+    let output = run_check("second --timeout 5s");
+    assert_exit_code(&output, 5);
+    let summary: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(summary["invalid_encoding_count"], 1);
+    assert!(summary["unread_count"].as_u64() >= Some(64), "{summary}");
+    // Each read that takes its timeout is logged.
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(log.matches("of a pending header").count(), 1, "{log}");
 }
 
 #[test]

@@ -47,14 +47,14 @@ pub async fn run_check_pending(
         .with_context(|| format!("cannot create {}", directory.display()))?;
     let describe_app = || format!("cannot read the headers of app {app_id}");
     // The head is read second, so that it covers a header whose locks end meanwhile.
-    let headers = (reader.list_pending_headers(app_id).await).with_context(describe_app)?;
+    let signer_counts = (reader.count_pending_signers(app_id).await).with_context(describe_app)?;
     let view = reader.get_app(app_id).await.with_context(describe_app)?;
     // After a read, since an earlier run's evidence may be of a later epoch than the network file.
     let mut evidence = PendingEvidence::read_directory(directory, &network)?;
 
     let submitted_header = submitted.as_ref().map(|(_, header)| *header);
     // The head excuses no listed header: it may be the claim of one validator that tells no peer.
-    let mut pending = BTreeSet::from_iter(headers.iter().copied());
+    let mut pending = BTreeSet::from_iter(signer_counts.keys().copied());
     pending.extend(submitted_header.filter(|header| header.sequence >= view.next_sequence()));
     let known = (pending.iter().chain(evidence.headers.values()))
         .map(|header| (header.compute_hash(), *header));
@@ -63,26 +63,28 @@ pub async fn run_check_pending(
         submitted_header.and_then(|header| check_ancestors(header, &known, &view).err());
     let accepted_epoch = submitted.as_ref().map(|(state, _)| state.epoch);
 
-    let mut batches = split_blobs(&pending, submitted_header, &known, &evidence).into_iter();
+    let min_signer_count = network.thresholds().data_fragment_count();
+    let has_signers = |header: &StateHeader| signer_counts.get(header) >= Some(&min_signer_count);
+    let batches = split_blobs(&pending, submitted_header, &known, &evidence, has_signers);
+    let mut unread_count: usize = batches.iter().map(|batch| batch.blob_ids.len()).sum();
     let (mut errors, mut state_errors) = (Vec::new(), Vec::new());
-    for blob_ids in batches.by_ref() {
-        errors.extend(check_blobs(&reader, &mut evidence, directory, blob_ids).await?);
+    for batch in batches {
+        unread_count -= check_blobs(&reader, &mut evidence, directory, batch, &mut errors).await?;
         // An honest app leaves the directory empty. An unread block may turn out to be invalid later.
         if evidence.invalid_encodings.is_empty() && errors.is_empty() && link_error.is_none() {
             continue;
         }
-        (headers.iter()).try_for_each(|header| evidence.save_header(directory, *header))?;
+        (signer_counts.keys()).try_for_each(|header| evidence.save_header(directory, *header))?;
         if let Some((state, _)) = &submitted {
             evidence.save_certificate(directory, &network, state.clone())?;
         }
         if let Some(head) = &view.head {
             state_errors = save_states(&reader, &mut evidence, directory, head.clone()).await?;
         }
-        if evidence.find_challenge(accepted_epoch).is_some() {
+        if submitted.is_some() && evidence.find_challenge(accepted_epoch).is_some() {
             break;
         }
     }
-    let unread_count = errors.len() + batches.flatten().count();
     errors.extend(link_error.into_iter().chain(state_errors));
     let finding_count = evidence.invalid_encodings.len();
     let summary = json!({
@@ -114,25 +116,40 @@ async fn read_submitted_state(
     Ok((state, header))
 }
 
-/// The blobs to check, in one or two batches. The app can add thousands of unreadable blocks, and a
-/// challenge of `submitted` must not wait for them. So those that it may need have a batch before them.
+struct Batch {
+    blob_ids: BTreeSet<BlobId>,
+    /// Whether the first unavailable blob ends the batch.
+    is_optional: bool,
+}
+
+/// The app can add thousands of unreadable blocks, each locked on a single validator, and no other read
+/// may wait for them. So the blobs that a challenge of `submitted` may need come first, then those of
+/// the headers for which `has_signers` holds, and last the others, which need a silent signer to be certified.
 fn split_blobs(
     pending: &BTreeSet<StateHeader>,
     submitted: Option<StateHeader>,
     known: &BTreeMap<SubjectHash, StateHeader>,
     evidence: &PendingEvidence,
-) -> Vec<BTreeSet<BlobId>> {
+    has_signers: impl Fn(&StateHeader) -> bool,
+) -> Vec<Batch> {
     let get_predecessor = |own: &StateHeader| known.get(&own.previous_header_hash).copied();
     let chain = BTreeSet::from_iter(std::iter::successors(submitted, get_predecessor));
-    let is_urgent = |header: &&StateHeader| submitted.is_none() || chain.contains(header);
+    let is_urgent = |header: &&StateHeader| chain.contains(header);
     let mut urgent_ids = BTreeSet::from_iter(evidence.invalid_encodings.keys().copied());
     urgent_ids.extend(pending.iter().filter(is_urgent).map(|own| own.blob_id));
-    let mut other_ids = BTreeSet::from_iter(pending.iter().map(|own| own.blob_id));
-    other_ids.retain(|blob_id| !urgent_ids.contains(blob_id));
-    match other_ids.is_empty() {
-        true => vec![urgent_ids],
-        false => vec![urgent_ids, other_ids],
-    }
+    let others = (pending.iter()).filter(|own| !urgent_ids.contains(&own.blob_id));
+    let mut optional_ids = BTreeSet::from_iter(others.clone().map(|own| own.blob_id));
+    let signed_ids = others.filter(|own| has_signers(own)).map(|own| own.blob_id);
+    let signed_ids = BTreeSet::from_iter(signed_ids);
+    optional_ids.retain(|blob_id| !signed_ids.contains(blob_id));
+    let create_batch = |(blob_ids, is_optional)| Batch {
+        blob_ids,
+        is_optional,
+    };
+    let mut batches = vec![create_batch((urgent_ids, false))];
+    let later = [(signed_ids, false), (optional_ids, true)].map(create_batch);
+    batches.extend(later.into_iter().filter(|own| !own.blob_ids.is_empty()));
+    batches
 }
 
 /// Fails unless `known` links `submitted` to the head, since a missing header's block was not read.
@@ -157,21 +174,24 @@ fn check_ancestors(
     Ok(())
 }
 
-/// Saves a certificate of the current epoch for each invalid blob. Returns the errors of unread blobs.
+/// Saves a certificate of the current epoch for each invalid blob. Returns the number of blobs that
+/// are checked, and adds to `errors` for the others.
 async fn check_blobs(
     reader: &Reader,
     evidence: &mut PendingEvidence,
     directory: &Path,
-    mut blob_ids: BTreeSet<BlobId>,
-) -> Result<Vec<anyhow::Error>> {
-    let network = &reader.client().network;
+    batch: Batch,
+    errors: &mut Vec<anyhow::Error>,
+) -> Result<usize> {
+    let (network, mut blob_ids) = (&reader.client().network, batch.blob_ids);
+    let total_count = blob_ids.len();
     blob_ids.retain(|blob_id| {
         (evidence.invalid_encodings.get(blob_id)).is_none_or(|saved| saved.epoch < network.epoch())
     });
+    let mut checked_count = total_count - blob_ids.len();
     let check_blob = async |blob_id| (blob_id, certify_if_invalid(reader, blob_id).await);
     let mut checks =
         (stream::iter(blob_ids).map(check_blob)).buffer_unordered(CONCURRENT_READ_COUNT);
-    let mut errors = Vec::new();
     while let Some((blob_id, result)) = checks.next().await {
         match result {
             Ok(Some(certificate)) => evidence.save_certificate(directory, network, certificate)?,
@@ -180,10 +200,18 @@ async fn check_blobs(
             Err(error) if evidence.invalid_encodings.contains_key(&blob_id) => {
                 tracing::warn!("cannot renew a saved certificate of an ended epoch: {error:#}");
             }
-            Err(error) => errors.push(error),
+            Err(error) => {
+                let is_slow = matches!(error.downcast_ref(), Some(ReadError::Unavailable { .. }));
+                errors.push(error);
+                match batch.is_optional && is_slow {
+                    true => break,
+                    false => continue,
+                }
+            }
         }
+        checked_count += 1;
     }
-    Ok(errors)
+    Ok(checked_count)
 }
 
 async fn certify_if_invalid(
