@@ -3,12 +3,13 @@
 //! Its thief can still sign anything, so a signature shows nothing. A correct validator must have
 //! accepted the proposal before it knew of the end. A hidden certificate has `f + 1` such signers.
 
+use super::goals::list_ancestors;
 use super::{Completer, is_covered, is_kept_from};
-use crate::tuning::{COMPLETION_CALL_TIMEOUT, POLL_COST};
+use crate::tuning::{COMPLETION_CALL_TIMEOUT, MAX_PROVEN_ANCESTOR_COUNT, POLL_COST};
 use crate::validator::Validator;
 use certda_core::{
-    AppGrant, AppId, Delegation, List, Refusal, Request, Response, Subject, Timestamp,
-    WriterSignature,
+    AppGrant, AppId, Certificate, Delegation, List, Refusal, Request, Response, StateHeader,
+    Subject, Timestamp, WriterSignature,
 };
 use certda_net::JobClass;
 use certda_store::{BlobStatus, Store};
@@ -45,11 +46,28 @@ impl Validator {
         let claim = self.log.lock_app(header.app_id).find_claim(header);
         // A later head has ended the vote, and the peers may be unable to accept that head (S25).
         let (subject, app_id, sequence) = (*subject, header.app_id, header.sequence);
-        let read_state = move |store: &Store| store.read_states(app_id, sequence, 1);
-        let stored = self.run_on_store(JobClass::Read, read_state).await?;
-        let certified = stored.iter().find(|own| own.subject == subject);
-        let claim = claim.max(certified.map(|own| own.timestamp));
-        Ok(Response::Promises(List(vec![claim])))
+        let read_next_state = move |store: &Store| match store.find_next_state(app_id, sequence)? {
+            Some(next_sequence) => Ok(store.read_states(app_id, next_sequence, 1)?.pop()),
+            None => Ok(None),
+        };
+        let next_state = self.run_on_store(JobClass::Read, read_next_state).await?;
+        let final_claim = match next_state {
+            Some(certified) if certified.subject == subject => Some(certified.timestamp),
+            Some(later) if self.is_unresolved_ancestor(header, &later) => {
+                self.read_blob_status(header.blob_id).await?.promised
+            }
+            _ => None,
+        };
+        Ok(Response::Promises(List(vec![claim.max(final_claim)])))
+    }
+
+    /// Whether this validator's unresolved votes link `header` to the state of `certificate`.
+    fn is_unresolved_ancestor(&self, header: &StateHeader, certificate: &Certificate) -> bool {
+        (certificate.subject.state_header()).is_some_and(|certified| {
+            let state = self.log.lock_app(header.app_id);
+            let ancestors = list_ancestors(&state, certified, MAX_PROVEN_ANCESTOR_COUNT);
+            ancestors.iter().any(|own| own.header() == header)
+        })
     }
 
     /// Whether the responses of `f + 1` peers to `request` pass `has_claim`.

@@ -247,9 +247,9 @@ async fn the_holder_of_an_old_head_votes_for_its_ancestors() {
     finish_test(&world);
 }
 
-/// Two of 7 validators store an old head without its ancestor's certificate. Only the other two signers
-/// claim that ancestor, and an ended key needs three claims.
-async fn is_old_head_confirmed(is_revoked: bool) -> bool {
+/// Two of 7 validators store an old head without its ancestors' certificates. Only the other two signers
+/// still have locks on those, and an ended key needs three claims.
+async fn is_old_head_confirmed(chain_length: u8, is_revoked: bool) -> bool {
     let world = start_epoch_network(|scenario| {
         scenario.thresholds = Thresholds::new(7).unwrap();
         for index in to_indexes(&[5, 6]) {
@@ -258,9 +258,9 @@ async fn is_old_head_confirmed(is_revoked: bool) -> bool {
     })
     .await;
     let (app, honest) = (create_app(&world), world.scenario.list_honest());
-    let chain = app.create_chain(None, 2, 1.0);
-    let head = app.propose_chain(&chain, &honest[1..]).await.remove(1);
-    app.submit_certificate(&head.unwrap(), &[V1, V2]).await;
+    let chain = app.create_chain(None, chain_length.into(), 1.0);
+    let head = app.propose_chain(&chain, &honest[1..]).await.pop();
+    (app.submit_certificate(&head.unwrap().unwrap(), &[V1, V2])).await;
     make_epoch_old(&world).await;
     if is_revoked {
         let revocation = sign_grant(&world, app.grant.app_id, 1, Quota::ZERO);
@@ -270,17 +270,15 @@ async fn is_old_head_confirmed(is_revoked: bool) -> bool {
     let get_sequence = |seat: &_| get_next_sequence(&world, *seat, app.grant.app_id);
     let next_sequences = join_all(honest.iter().map(get_sequence)).await;
     finish_test(&world);
-    next_sequences == [2; 5]
+    next_sequences == [u64::from(chain_length); 5]
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an old head of an ended key is not confirmed")]
-async fn known_issue_an_old_head_of_an_ended_key_is_confirmed() {
-    assert!(is_old_head_confirmed(false).await);
-    assert!(
-        is_old_head_confirmed(true).await,
-        "known issue: an old head of an ended key is not confirmed"
-    );
+async fn an_old_head_of_an_ended_key_is_confirmed() {
+    assert!(is_old_head_confirmed(2, false).await);
+    for chain_length in [2, 4] {
+        assert!(is_old_head_confirmed(chain_length, true).await);
+    }
 }
 
 /// The certificate ends the lock of `V1`, and the reader does not reach `V0`, which has the other.
