@@ -1,7 +1,7 @@
 //! Missing blobs that are within this validator's horizon, but past their certificates' promises (V7).
 //!
 //! Validators apply a change of the retention at different times, so the others may have deleted such a
-//! blob. It may also have a hidden certificate with a longer promise, so repair tries it first.
+//! blob. It may also have a hidden certificate with a longer promise, so only a poll of its holders removes it.
 
 use crate::validator::Validator;
 use certda_core::{
@@ -85,6 +85,28 @@ impl Validator {
         }
     }
 
+    /// After a longer retention, most of the `candidates` for a first repair are deleted. Otherwise few
+    /// are, and a check would cost a rebuild one more read for each blob.
+    pub(super) async fn remove_deleted_candidates(
+        self: &Arc<Self>,
+        candidates: impl Iterator<Item = MissingKey>,
+    ) -> Result<(), Refusal> {
+        if self.get_expiry_cutoff().decrease_count == 0 || self.is_inventory_restored() {
+            return Ok(());
+        }
+        let keys = Vec::from_iter(candidates.filter(|(_, since)| self.may_have_lapsed(*since)));
+        self.check_candidates(&keys).await.map(drop)
+    }
+
+    /// Returns whether it removed one of `keys` from the missing list.
+    async fn check_candidates(self: &Arc<Self>, keys: &[MissingKey]) -> Result<bool, Refusal> {
+        let mut has_found_deleted = false;
+        for chunk in keys.chunks(MAX_LIST_LENGTH) {
+            has_found_deleted |= self.check_lapsed_blobs(chunk.to_vec()).await?;
+        }
+        Ok(has_found_deleted)
+    }
+
     pub(crate) async fn run_lapsed_blob_checks(self: Arc<Self>) {
         self.wait_for_later_epoch(Epoch::FIRST).await;
         loop {
@@ -105,11 +127,7 @@ impl Validator {
     /// Peers delete whole periods, so one deleted blob starts a check of the whole missing list.
     async fn check_failed_blobs(self: &Arc<Self>) -> Result<(), Refusal> {
         let failed = Vec::from_iter(std::mem::take(&mut *self.repair.lapsed_blobs.failed.lock()));
-        let mut has_found_deleted = false;
-        for keys in failed.chunks(MAX_LIST_LENGTH) {
-            has_found_deleted |= self.check_lapsed_blobs(keys.to_vec()).await?;
-        }
-        if !has_found_deleted {
+        if !self.check_candidates(&failed).await? {
             return Ok(());
         }
         let mut cursor = None;

@@ -233,7 +233,7 @@ impl Validator {
 
     /// Queues the missing blobs after `cursor`. Returns the next cursor, or `None` at the end.
     async fn schedule_page(
-        &self,
+        self: &Arc<Self>,
         schedule: &mut Schedule,
         cursor: Option<MissingBlob>,
     ) -> Result<Option<MissingBlob>, Refusal> {
@@ -279,6 +279,9 @@ impl Validator {
                     .get(blob_id)
                     .is_none_or(|failure| failure.retry_at <= now)
         });
+        let untried = (candidates.iter().copied())
+            .filter(|(blob_id, _)| !schedule.failures.contains_key(blob_id));
+        self.remove_deleted_candidates(untried).await?;
         let blob_ids: Vec<_> = candidates.into_iter().map(|(blob_id, _)| blob_id).collect();
         let mut renewals = Vec::new();
         for (blob_id, need) in blob_ids.iter().zip(self.find_needs(&blob_ids).await?) {

@@ -1,5 +1,6 @@
 //! Blobs and states that had expired before a validator's horizon decreased.
 
+use super::encoding_reports::read_counter;
 use super::epoch_changes::{V0, V1, change_epoch, get_seat_status, wait_for_recovery};
 use super::retention_changes::*;
 use super::*;
@@ -74,6 +75,7 @@ async fn many_blobs_that_one_validator_kept_past_their_promises_delay_ready_only
         "{:?}",
         get_seat_status(&world, V1)
     );
+    assert_eq!(read_counter(&world, V1, "failed_repairs"), 0);
     finish_test(&world);
 }
 
