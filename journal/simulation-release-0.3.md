@@ -44,7 +44,7 @@ For an ended key that needs f + 1 = 3 claims. The head's holders claim nothing, 
 So the ancestor gets four votes of five, and the validators' heads still differ after 300 s. The blobs are stored, and both seeds have an unlimited retention.
 
 The holders vote for a proven ancestor, and could claim it too. That changes S20, and was not tried. Whether a relay of the missing certificate or a writer with a later key ends the wait was not tested.
-`known_issue_an_old_head_of_an_ended_key_is_confirmed` scripts these steps. Without the revocation, the same steps end with equal heads.
+[A later fix](bugs/old-head-of-ended-key.md) did that. `an_old_head_of_an_ended_key_is_confirmed` scripts these steps. Without the revocation, the same steps end with equal heads.
 
 ### An expired vote after a longer retention
 
@@ -53,7 +53,7 @@ those votes counted as unexpired, and their fragments as lost. Two other validat
 In 1380022 a validator is `ready` with one blob in its backlog, beside a silent validator and after changes of the retention. That was not traced further.
 
 Both are among the only 100 seeds that combined changes of the retention with long outages, so that family deserves more runs.
-`known_issue_an_expired_vote_after_a_longer_retention_does_not_delay_ready` scripts the first. The amendment must follow the fragment's deletion before the validator examines the vote again, which resolves it.
+`an_expired_vote_after_a_longer_retention_does_not_delay_ready` scripts the first, which is [fixed](bugs/expired-vote-counts-as-lost.md) now. The amendment must follow the fragment's deletion before the validator examines the vote again, which resolves it.
 With one vote, the test showed the bug for 7 of 13 random seeds. With 16 votes it did for all of 40.
 
 ## Model checks

@@ -1,6 +1,6 @@
 # Abandoned uploads delay a recovery (open)
 
-The first two were reproduced in the simulation. The options below were rejected by reasoning, and not built.
+The first two were reproduced in the simulation. The options in the tables were rejected by reasoning, and not built.
 
 ## A slow liar delays `ready`
 
@@ -11,9 +11,14 @@ The first two were reproduced in the simulation. The options below were rejected
 | Option | Why not |
 |---|---|
 | Give up on a slow holder | It may be correct, and the `k`th signer of a hidden certificate |
-| Complete an app's blobs together | In deep debt, which the app can choose, voters take a peer's blobs one at a time. That rule keeps liars within the quota |
+| Give one app several of the four slots for completions | A slow liar would then delay every other app's completions too |
 
-**Test.** `known_issue_a_slow_liar_delays_ready_for_each_abandoned_upload`.
+**Fix.** While a recovering peer waits, a slow completion is followed by a batch of up to 32 of the app's other blobs, with one poll, one retrieval of up to 4 MiB, and concurrent rounds.
+
+**Open.** Blobs of over 2 MiB share no batch. In deep debt, which the app can choose, voters take a peer's blobs one at a time, so the first batch fails and no other is tried. That rule keeps liars within the quota.
+In both cases the liar still delays `ready` for each of up to 128 blobs. The validator votes and serves reads meanwhile.
+
+**Test.** `a_slow_liar_does_not_delay_ready_for_each_abandoned_upload`. `known_issue_a_slow_liar_delays_ready_for_each_large_abandoned_upload` is expected to fail.
 
 ## Their votes slow repair
 

@@ -75,6 +75,4 @@ so a late answer to the second round could drop a blob that the third had relied
 
 **What remains.** A partition that begins before the holders' first polls, within about 20 s of a restart, still adds its length to the 60 s. A write lag adds up to 30 s to those 20.
 
-**A slow liar as the kth holder** (`a_slow_liar_*`) has another cause, and stays open. Its 128 blobs are completed successfully, one at a time, at the liar's pace.
-Nothing distinguishes it from a correct holder of a hidden certificate behind a slow link, so the blobs cannot be given up. Concurrent completions for one app would divide
-the 275 s by their number and multiply their memory, and the liar could answer with larger blobs.
+A slow liar as the kth holder has [another cause](abandoned-uploads-delay-recovery.md).

@@ -236,9 +236,14 @@ impl Validator {
 
     /// [`Self::is_expired`] for an action that a correction of the clocks could not undo.
     pub(crate) fn is_deletable(&self, timestamp: Timestamp) -> bool {
+        Some(timestamp) < self.find_deletion_cutoff()
+    }
+
+    /// The earliest timestamp that is not deletable, if the network has a retention.
+    pub(crate) fn find_deletion_cutoff(&self) -> Option<Timestamp> {
         let deletion_time = self.get_deletion_time();
-        self.is_expired(timestamp)
-            && (self.compute_storage_parameters(deletion_time)).is_expired(timestamp, deletion_time)
+        let retention = self.compute_storage_parameters(deletion_time).retention?;
+        Some((deletion_time - retention).min(self.get_expiry_cutoff().timestamp))
     }
 }
 

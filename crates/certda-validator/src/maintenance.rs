@@ -33,6 +33,9 @@ impl Validator {
             self.metrics.update_repair_rate();
             let may_expire = !self.may_lack_longer_retention();
             let (now, agreed_time) = (self.advance_deletion_time(), self.get_agreed_time());
+            if may_expire {
+                self.settle_deletable_votes();
+            }
             let elapsed = started_at.elapsed();
             let maintain = move |store: &Store| {
                 // A full disk stores no certificate, which is the usual evidence of time.

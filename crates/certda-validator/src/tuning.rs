@@ -103,8 +103,10 @@ pub const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// Completions in progress, of different apps. One of them may hold more than `SMALL_BLOB_BYTES`.
 pub const CONCURRENT_COMPLETION_COUNT: usize = 4;
 pub const SMALL_BLOB_BYTES: u64 = 4 << 20;
-/// The headers of one chain whose rounds run together.
+/// The headers or blobs of one app whose rounds run together.
 pub const MAX_COMPLETION_BATCH_LENGTH: usize = 32;
+/// At this pace, an app's `MAX_OVERDUE_COUNT` blobs delay a recovering peer for about one vote window.
+pub const SLOW_ATTEMPT_DURATION: Duration = Duration::from_millis(250);
 /// No batch starts after this time, so that other apps get their turn.
 pub const MAX_BATCHES_DURATION: Duration = Duration::from_secs(10);
 /// The headers in one `ProveAncestors`.

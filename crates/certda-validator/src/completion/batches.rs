@@ -1,8 +1,10 @@
-//! Completes the headers around a certified one together, instead of with a poll and a round each.
+//! Completes the headers around a certified one together, instead of with a poll and a round each,
+//! and likewise the blobs that a recovering peer waits for.
 
 use super::Completer;
 use super::attempt::RetrievedBlob;
 use super::goals::{list_ancestors, list_descendants};
+use super::schedule::Task;
 use super::voter::Position;
 use crate::certificates::{refuse_old_certificate, to_refusal};
 use crate::epochs::BLOCKING_CONFIRMATION_TIMEOUT;
@@ -13,7 +15,7 @@ use crate::tuning::{
 };
 use crate::validator::Validator;
 use certda_core::{
-    AcceptedCertificate, Certificate, CertificateClaim, List, ProposalBody, Reconstruction,
+    AcceptedCertificate, BlobId, Certificate, CertificateClaim, List, ProposalBody, Reconstruction,
     Refusal, Request, Response, StateHeader, StateProposal, SubjectHash, ValidatorIndex,
 };
 use certda_net::JobClass;
@@ -95,7 +97,10 @@ impl Validator {
             let batch = &remaining[..batch_length.min(remaining.len())];
             let uploads = match is_on_quorum {
                 true => batch.iter().map(|_| Upload::default()).collect(),
-                false => self.retrieve_batch(batch).await?,
+                false => {
+                    let blob_ids = batch.iter().map(|state| state.header().blob_id);
+                    self.retrieve_batch(blob_ids.collect()).await?
+                }
             };
             if uploads.is_empty() {
                 break;
@@ -115,19 +120,40 @@ impl Validator {
         Ok(())
     }
 
-    /// The blobs of a prefix of `batch`, which together count as one small blob.
+    /// Completes a prefix of the blobs of `tasks`, so that a slow holder delays them only once.
+    /// Returns whether most rounds gave a certificate.
+    pub(super) async fn complete_blobs(self: &Arc<Self>, tasks: &[Task]) -> Result<bool, Refusal> {
+        let mut bodies = Vec::new();
+        for task in tasks {
+            let is_open = self.resolve_locally(task).await?.is_none();
+            bodies.extend(is_open.then_some(&task.body));
+        }
+        let blob_ids = bodies.iter().map(|body| body.subject().blob_id());
+        let uploads = self.retrieve_batch(blob_ids.collect()).await?;
+        let now = self.get_proposal_time();
+        let rounds = (bodies.iter().zip(&uploads)).map(|(body, upload)| {
+            self.collect_votes(body, now, upload.blob.as_ref(), &upload.holders)
+        });
+        let certificates = Vec::from_iter(try_join_all(rounds).await?.into_iter().flatten());
+        // Other holders complete some of them meanwhile.
+        let is_success = bodies.is_empty() || 2 * certificates.len() > uploads.len();
+        self.submit_completions(certificates).await?;
+        Ok(is_success)
+    }
+
+    /// A prefix of the blobs of `blob_ids`, which together count as one small blob.
     async fn retrieve_batch(
         self: &Arc<Self>,
-        batch: &[StateProposal],
+        blob_ids: Vec<BlobId>,
     ) -> Result<Vec<Upload>, Refusal> {
         let (mut blobs, mut total_size) = (Vec::new(), 0);
-        for header in batch.iter().map(StateProposal::header) {
-            let size = self.read_blob_size(header.blob_id).await?;
+        for blob_id in blob_ids {
+            let size = self.read_blob_size(blob_id).await?;
             if total_size + size > SMALL_BLOB_BYTES {
                 break;
             }
             total_size += size;
-            blobs.push((header.blob_id, None));
+            blobs.push((blob_id, None));
         }
         if blobs.is_empty() {
             return Ok(Vec::new());

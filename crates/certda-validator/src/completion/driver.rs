@@ -3,11 +3,12 @@
 use super::goals::Goal;
 use super::schedule::{Outcome, Schedule, Task};
 use crate::tuning::{
-    BACKLOG_EXTENSION, BACKLOG_TASK_INTERVAL, CONCURRENT_COMPLETION_COUNT, MAX_POLL_LENGTH,
-    MAX_UNDECIDED_POLL_LENGTH, MIN_RETRY_DELAY, SCAN_INTERVAL,
+    BACKLOG_EXTENSION, BACKLOG_TASK_INTERVAL, CONCURRENT_COMPLETION_COUNT, ITEMS_PER_APPS_LOCK,
+    MAX_COMPLETION_BATCH_LENGTH, MAX_POLL_LENGTH, MAX_UNDECIDED_POLL_LENGTH, MIN_RETRY_DELAY,
+    SCAN_INTERVAL, SLOW_ATTEMPT_DURATION,
 };
 use crate::validator::Validator;
-use certda_core::{AppId, Record, Refusal, Subject, Timestamp, ValidatorIndex};
+use certda_core::{AppId, ProposalBody, Record, Refusal, Subject, Timestamp, ValidatorIndex};
 use certda_net::sleep_unless_zero;
 use certda_store::SpaceClass;
 use futures::future::{join_all, try_join_all};
@@ -26,6 +27,8 @@ struct AttemptQueue {
     tasks: BTreeMap<AppId, VecDeque<(Task, Vec<ValidatorIndex>)>>,
     /// The apps with tasks and no attempt in progress.
     order: VecDeque<AppId>,
+    /// The apps with tasks whose batch has failed, as it does in deep debt.
+    unbatched_app_ids: BTreeSet<AppId>,
 }
 
 impl AttemptQueue {
@@ -46,8 +49,27 @@ impl AttemptQueue {
         let app_id = task.body.subject().app_id();
         match self.tasks.get(&app_id) {
             Some(tasks) if !tasks.is_empty() => self.order.push_back(app_id),
-            _ => drop(self.tasks.remove(&app_id)),
+            _ => {
+                self.tasks.remove(&app_id);
+                self.unbatched_app_ids.remove(&app_id);
+            }
         }
+    }
+
+    /// Lasts until the app of `task` has no tasks.
+    fn disable_batches(&mut self, task: &Task) {
+        let app_id = task.body.subject().app_id();
+        (self.unbatched_app_ids).extend(self.tasks.contains_key(&app_id).then_some(app_id));
+    }
+
+    /// The app's next tasks for blobs. They stay queued, and are resolved locally if the batch succeeds.
+    fn list_batch(&self, app_id: AppId) -> Vec<Task> {
+        let queue = (self.tasks.get(&app_id)).filter(|_| !self.unbatched_app_ids.contains(&app_id));
+        let tasks = queue.into_iter().flatten().map(|(task, _)| task);
+        (tasks.filter(|task| matches!(task.goal, Goal::Blob(_))))
+            .take(MAX_COMPLETION_BATCH_LENGTH)
+            .cloned()
+            .collect()
     }
 }
 
@@ -88,7 +110,7 @@ impl Validator {
                     let has_ended_outage = was_in_outage && has_quorum == Some(true);
                     was_in_outage = has_quorum.map_or(was_in_outage, |has_quorum| !has_quorum);
                     if has_ended_outage {
-                        schedule.restart_turns();
+                        schedule.end_outage();
                     }
                     for (task, finding) in findings {
                         match finding {
@@ -98,8 +120,11 @@ impl Validator {
                         }
                     }
                 }
-                Some((task, outcome)) = attempts.next() => {
+                Some((task, outcome, has_batch_failed)) = attempts.next() => {
                     queue.finish_attempt(&task);
+                    if has_batch_failed {
+                        queue.disable_batches(&task);
+                    }
                     self.record_outcome(&mut schedule, &task, outcome);
                     match (outcome, task.goal) {
                         (Outcome::Postponed, _) => paused_until = Instant::now() + MIN_RETRY_DELAY,
@@ -119,7 +144,12 @@ impl Validator {
                     && paused_until <= Instant::now()
                     && self.can_complete()
                 {
-                    attempts.push(self.run_attempt(task, holders));
+                    let mut batch = match self.is_resolution_awaited() {
+                        true => queue.list_batch(task.body.subject().app_id()),
+                        false => Vec::new(),
+                    };
+                    batch.retain(|queued| schedule.contains_task(queued));
+                    attempts.push(self.run_attempt(task, holders, batch));
                 } else {
                     queue.finish_attempt(&task);
                     self.record_outcome(&mut schedule, &task, Outcome::Postponed);
@@ -135,14 +165,18 @@ impl Validator {
             && self.store.can_append(SpaceClass::Completion)
     }
 
+    /// Whether a recovering peer waits for one of this validator's open votes.
+    fn is_resolution_awaited(&self) -> bool {
+        let awaited_until = *self.completion.awaited_until.lock();
+        awaited_until > self.completion.summary.lock().resolved_until
+    }
+
     /// How many tasks may start now. In a backlog they would take the capacity that ends it, unless a
     /// recovering peer waits for them.
     fn select_task_count(&self, extension: Duration, backlog_task_at: &mut Instant) -> usize {
-        let awaited_until = *self.completion.awaited_until.lock();
-        let is_awaited = awaited_until > self.completion.summary.lock().resolved_until;
         let validator_count = u32::try_from(self.network.validators().len()).unwrap_or(u32::MAX);
         let (now, interval) = (Instant::now(), BACKLOG_TASK_INTERVAL * validator_count);
-        if extension < BACKLOG_EXTENSION || is_awaited {
+        if extension < BACKLOG_EXTENSION || self.is_resolution_awaited() {
             // Spreads the validators' first tasks of a backlog over the interval.
             *backlog_task_at = now + BACKLOG_TASK_INTERVAL * self.index.0.into();
             return MAX_POLL_LENGTH;
@@ -187,6 +221,35 @@ impl Validator {
     fn record_outcome(&self, schedule: &mut Schedule, task: &Task, outcome: Outcome) {
         let settlement = schedule.record_outcome(task, outcome, self.environment.now());
         self.append_settlements(Vec::from_iter(settlement));
+    }
+
+    /// Precedes the deletion of their fragments. After a longer retention such a vote would be
+    /// unexpired again, and its fragment would count as lost.
+    pub(crate) fn settle_deletable_votes(&self) {
+        let Some(cutoff) = self.find_deletion_cutoff() else {
+            return;
+        };
+        let mut after = None;
+        loop {
+            let (apps, mut records) = (self.log.lock_apps(), Vec::new());
+            let mut last_app_id = None;
+            for (app_id, state) in apps.list_apps(after).take(ITEMS_PER_APPS_LOCK) {
+                let votes = (state.unresolved.blobs.values())
+                    .chain(state.unresolved.earlier_blobs.values())
+                    .filter(|vote| vote.timestamp < cutoff);
+                records.extend(votes.map(|vote| Record::Settlement {
+                    subject: ProposalBody::Blob(vote.clone()).subject(),
+                    timestamp: vote.timestamp,
+                }));
+                last_app_id = Some(*app_id);
+            }
+            drop(apps);
+            self.append_settlements(records);
+            after = last_app_id;
+            if after.is_none() {
+                return;
+            }
+        }
     }
 
     /// A settlement that is lost costs one more examination after the next start.
@@ -324,17 +387,24 @@ impl Validator {
         Some(super::get_covered_timestamp(&status)? + Duration::from_millis(1))
     }
 
+    /// `batch` follows an attempt that was slow. Also returns whether it failed.
     async fn run_attempt(
         self: &Arc<Self>,
         task: Task,
         holders: Vec<ValidatorIndex>,
-    ) -> (Task, Outcome) {
+        batch: Vec<Task>,
+    ) -> (Task, Outcome, bool) {
         sleep_unless_zero(self.admission.load.compute_background_pause()).await;
+        let started_at = Instant::now();
         let result = self.attempt_completion(&task, &holders).await;
         let outcome = result.unwrap_or_else(|refusal| {
             tracing::debug!(%refusal, "completion failed");
             Outcome::Inconclusive
         });
-        (task, outcome)
+        let has_batch_failed = outcome == Outcome::Resolved
+            && started_at.elapsed() >= SLOW_ATTEMPT_DURATION
+            && !batch.is_empty()
+            && self.complete_blobs(&batch).await != Ok(true);
+        (task, outcome, has_batch_failed)
     }
 }

@@ -102,6 +102,8 @@ struct Entry {
     is_undecided: bool,
     /// The vote was recent when it became overdue, and waits only for its turn or for a quorum.
     is_backlog: bool,
+    /// The vote was open when an outage ended. No app can cause one, so it counts only as an undecided vote does.
+    is_from_outage: bool,
     /// Too few of the voters' fragments are readable. They may be again, so the vote is kept, as given up.
     is_unreadable: bool,
 }
@@ -229,6 +231,7 @@ impl Schedule {
                 is_given_up: false,
                 is_undecided,
                 is_backlog: false,
+                is_from_outage: false,
                 is_unreadable,
             });
             if repeated_at.is_some() || vote.timestamp > entry.vote.timestamp {
@@ -297,9 +300,10 @@ impl Schedule {
     }
 
     /// Restores the order of the ranks after an outage, during which each retried at its own interval.
-    pub fn restart_turns(&mut self) {
+    pub fn end_outage(&mut self) {
         let (mut apps, now) = (std::mem::take(&mut self.apps), Instant::now());
         for (goal, entry) in apps.values_mut().flatten() {
+            entry.is_from_outage = true;
             if let Phase::Waiting { due_at } = &mut entry.phase {
                 *due_at = (now + self.compute_turn_delay(goal, entry.rank)).max(*due_at);
             }

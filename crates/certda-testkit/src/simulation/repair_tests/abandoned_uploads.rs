@@ -2,7 +2,7 @@
 
 use super::debt_checks::create_unique_draft;
 use super::*;
-use certda_core::Refusal;
+use certda_core::{Quota, Refusal};
 use certda_net::CallError;
 
 const LIAR: (u16, ValidatorBehavior) = (6, ValidatorBehavior::FalseInventories);
@@ -147,13 +147,15 @@ async fn an_invalid_encoding_on_k_holders_gets_a_certified_proof() {
 }
 
 /// The liar is the second holder of each upload, and answers just within every timeout.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a slow liar delays ready")]
-async fn known_issue_a_slow_liar_delays_ready_for_each_abandoned_upload() {
+async fn measure_restart_beside_slow_liar(
+    quota: Quota,
+    create_drafts: impl Fn(&ScriptedApp) -> Vec<Draft>,
+) -> Duration {
     let liar = [(3, ValidatorBehavior::Honest)];
     let world = start_network_with_parameters(4, &liar, Parameters::default()).await;
-    let app = create_app(&world);
-    for draft in app.create_chain(None, 128, 1.0) {
+    let identity = world.admit_app_with_quota("scripted", quota);
+    let app = ScriptedApp::new(&world, world.add_host(), identity);
+    for draft in create_drafts(&app) {
         app.propose_blob(&draft, &to_indexes(&[1, 3])).await;
     }
     world.set_added_latency(3, world.scenario.list_honest(), Duration::from_millis(1400));
@@ -162,7 +164,30 @@ async fn known_issue_a_slow_liar_delays_ready_for_each_abandoned_upload() {
     let started_at = Instant::now();
     assert!((world.wait_until(Duration::from_secs(3600), || is_ready(&world))).await);
     finish_test(&world);
-    let duration = started_at.elapsed();
+    started_at.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_liar_does_not_delay_ready_for_each_abandoned_upload() {
+    let duration =
+        measure_restart_beside_slow_liar(Quota::default(), |app| app.create_chain(None, 128, 1.0))
+            .await;
+    assert!(duration <= Duration::from_secs(100), "it took {duration:?}");
+}
+
+/// No two of the blobs fit in one batch.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a slow liar delays ready")]
+async fn known_issue_a_slow_liar_delays_ready_for_each_large_abandoned_upload() {
+    let quota = Quota {
+        bytes_per_second: 1 << 30,
+        ..Quota::default()
+    };
+    let create_drafts = |app: &ScriptedApp| {
+        let blocks = (0..64).map(|index| vec![index; (2 << 20) + 1].into());
+        Vec::from_iter(blocks.map(|block| app.encode_draft(None, StateRoot::ZERO, block, true)))
+    };
+    let duration = measure_restart_beside_slow_liar(quota, create_drafts).await;
     assert!(
         duration <= Duration::from_secs(100),
         "known issue: a slow liar delays ready: {duration:?}"

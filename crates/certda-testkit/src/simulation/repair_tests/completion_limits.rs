@@ -90,8 +90,7 @@ async fn a_backlog_of_slow_completions_stays_within_the_limit_of_overdue_votes()
 
 /// Only `TARGET` has the uploads. Validator 3 stays down, and may be their second holder.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: refused beside a quorum")]
-async fn known_issue_uploads_from_an_outage_do_not_delay_writes_after_a_quorum_returns() {
+async fn uploads_from_an_outage_do_not_delay_writes_after_a_quorum_returns() {
     let world = start_network_with_parameters(4, &[], Parameters::default()).await;
     let (app, outage) = (create_app(&world), Duration::from_secs(30));
     let returns_at = Instant::now() + outage;
@@ -112,6 +111,6 @@ async fn known_issue_uploads_from_an_outage_do_not_delay_writes_after_a_quorum_r
     finish_test(&world);
     assert!(
         duration <= Duration::from_secs(10),
-        "known issue: refused beside a quorum for {duration:?}"
+        "the app is refused beside a quorum for {duration:?}"
     );
 }

@@ -514,11 +514,7 @@ async fn is_ready_after_expired_vote(has_silent_validator: bool) -> bool {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an expired fragment counts as lost")]
-async fn known_issue_an_expired_vote_after_a_longer_retention_does_not_delay_ready() {
+async fn an_expired_vote_after_a_longer_retention_does_not_delay_ready() {
     assert!(is_ready_after_expired_vote(false).await);
-    assert!(
-        is_ready_after_expired_vote(true).await,
-        "known issue: an expired fragment counts as lost"
-    );
+    assert!(is_ready_after_expired_vote(true).await);
 }

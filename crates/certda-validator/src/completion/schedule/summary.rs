@@ -133,7 +133,7 @@ impl Schedule {
             if is_ahead(self.network.parameters(), entry.vote.timestamp, wall_time) {
                 continue;
             }
-            if matches!(goal, Goal::Blob(_)) && entry.is_undecided {
+            if matches!(goal, Goal::Blob(_)) && (entry.is_undecided || entry.is_from_outage) {
                 undecided_count += 1;
                 latest_undecided = latest_undecided.max(entry.vote.timestamp);
             } else if goal.is_blob() && entry.vote.is_limited && entry.phase != Phase::Recent {
