@@ -1,7 +1,7 @@
 //! What a validator knows about one app, and how each record changes that.
 
 use crate::{
-    AppGrant, AppId, AttestedHeaders, Certificate, Debt, Delegation, EquivocationProof,
+    AppGrant, AppId, AttestedHeaders, BlobId, Certificate, Debt, Delegation, EquivocationProof,
     GrantStanding, Intent, Intents, KeyRank, LOCK_WINDOW, Lock, LockKind, Locks, Mark, Network,
     Quota, Record, Refusal, RoundPromise, StateHeader, StateProposal, StateRenewal, Timestamp,
     UnresolvedVotes, ValidatorIndex, Verified, WriterSignature, compare_grants,
@@ -254,6 +254,24 @@ impl AppState {
             .subject
             .state_header()
             .is_some_and(|header| header.sequence >= self.next_sequence())
+    }
+
+    /// The sequences and blobs of the binding locks and the intents from before `horizon`, each with a
+    /// timestamp of its own. Their fragments outlast their promises (S13).
+    pub fn list_expired_blobs(&self, horizon: Timestamp) -> BTreeMap<(u64, BlobId), Timestamp> {
+        let locks = (self.locks.iter().filter(|lock| lock.is_binding()))
+            .map(|lock| (lock.header(), Some(lock.proposal.timestamp())));
+        let intents =
+            (self.intents.accepted.iter()).map(|intent| (&intent.header, intent.get_timestamp()));
+        (intents.chain(locks))
+            .filter(|(_, timestamp)| *timestamp < Some(horizon))
+            .map(|(header, timestamp)| {
+                (
+                    (header.sequence, header.blob_id),
+                    timestamp.unwrap_or_default(),
+                )
+            })
+            .collect()
     }
 
     /// The proposal of the binding lock, the ancestor or the renewal with `header`.

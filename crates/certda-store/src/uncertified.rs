@@ -24,6 +24,11 @@ impl Store {
         })
     }
 
+    /// Whether the blob's fragment was stored, and is damaged or dropped.
+    pub fn has_lost_fragment(&self, blob_id: BlobId) -> Result<bool, StoreError> {
+        Ok(self.read_index(|index| index.has_lost_fragment(blob_id))?)
+    }
+
     /// Whether the log has an unexpired `Record::Promise` for the blob, and never had its fragment.
     pub fn has_adopted_promise(&self, blob_id: BlobId) -> Result<bool, StoreError> {
         Ok(self.read_index(|index| index.has_adopted_promise(blob_id))?)

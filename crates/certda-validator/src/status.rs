@@ -106,6 +106,7 @@ impl Validator {
             self.find_unreachable_self_warning(),
             self.find_unreachable_peer_warning(),
             self.completion.find_undecided_warning(),
+            self.find_lost_blob_warning(),
             self.find_suspension_warning(),
             self.find_disk_warning(),
             self.find_directory_warning(),

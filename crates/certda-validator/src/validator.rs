@@ -218,6 +218,7 @@ impl Validator {
         environment.spawn(validator.clone().run_suspension_checks());
         environment.spawn(validator.clone().run_end_time_recording());
         environment.spawn(validator.clone().run_lapsed_blob_checks());
+        environment.spawn(validator.clone().run_lost_blob_checks());
         environment.spawn(validator.clone().run_intent_omission());
         environment.spawn(validator.clone().run_lock_omission());
         environment.spawn(validator.clone().run_app_sync());

@@ -182,6 +182,10 @@ impl Index {
         })
     }
 
+    pub fn has_lost_fragment(&self, blob_id: BlobId) -> io::Result<bool> {
+        Ok(self.check_fragment(self.load_blob(blob_id)?)?.fragment == FragmentState::Lost)
+    }
+
     pub fn has_adopted_promise(&self, blob_id: BlobId) -> io::Result<bool> {
         let entry = self.load_blob(blob_id)?;
         Ok(entry.fragment == FragmentState::NeverStored

@@ -5,8 +5,8 @@
 
 use super::Index;
 use crate::log::{Location, SegmentId};
-use certda_core::{AppState, BlobId, LOCK_WINDOW, Timestamp};
-use std::collections::{BTreeMap, BTreeSet};
+use certda_core::{BlobId, LOCK_WINDOW};
+use std::collections::BTreeMap;
 use std::io;
 
 /// An honest app has one header at each sequence, and at most one that it has replaced.
@@ -42,18 +42,6 @@ impl KeptFragments {
     }
 }
 
-/// The blobs of the binding locks and the intents from before `horizon`, ascending by sequence.
-fn list_expired_blobs(state: &AppState, horizon: Timestamp) -> BTreeSet<(u64, BlobId)> {
-    let locks = (state.locks.iter().filter(|lock| lock.is_binding()))
-        .map(|lock| (lock.header(), Some(lock.proposal.timestamp())));
-    let intents =
-        (state.intents.accepted.iter()).map(|intent| (&intent.header, intent.get_timestamp()));
-    (locks.chain(intents))
-        .filter(|(_, timestamp)| *timestamp < Some(horizon))
-        .map(|(header, _)| (header.sequence, header.blob_id))
-        .collect()
-}
-
 impl Index {
     /// Keeps an app's blobs until they reach what its quota allows in one retention period, so a dishonest
     /// app at most doubles its share. The first one is kept under any quota.
@@ -68,7 +56,7 @@ impl Index {
                 bytes_per_second => retention.compute_period_bytes(bytes_per_second),
             };
             let mut kept_bytes = 0_u64;
-            let blobs = list_expired_blobs(&state, self.progress.horizon).into_iter();
+            let blobs = state.list_expired_blobs(self.progress.horizon).into_keys();
             for (_, blob_id) in blobs.take(MAX_KEPT_BLOB_COUNT) {
                 let entry = self.check_fragment(self.load_blob(blob_id)?)?;
                 if let (Some(location), Some(promised)) = (entry.get_location(), entry.promised)

@@ -12,6 +12,7 @@ mod claims;
 mod driver;
 mod ended_keys;
 mod goals;
+mod kept_blobs;
 mod old_certificates;
 mod proof_renewal;
 mod reopening;

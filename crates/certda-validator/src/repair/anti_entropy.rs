@@ -15,17 +15,19 @@ use super::rounds::{PeerStatus, Round};
 use crate::completion::AwaitedVotes;
 use crate::maintenance::CHECKPOINT_INTERVAL;
 use crate::peers::PeerError;
+use crate::tuning::HOLDER_TIMEOUT;
 use crate::validator::Validator;
 use certda_core::{Epoch, Refusal, Timestamp, ValidatorIndex};
 use certda_net::JobClass;
 use certda_store::Store;
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 /// A newer certificate is probably on its way from its app.
@@ -149,7 +151,7 @@ impl Validator {
     }
 
     async fn finish_comparison(
-        &self,
+        self: &Arc<Self>,
         comparison: Comparison,
         awaited: AwaitedVotes,
         is_first_start: bool,
@@ -190,11 +192,16 @@ impl Validator {
                 .await;
             flush().await
         };
-        futures::try_join!(second_round, third_round)?;
+        // An app can have many such blobs on a slow liar, and no certificate promises them.
+        let mut finished_ids = BTreeSet::new();
+        let kept_blobs = timeout(HOLDER_TIMEOUT, self.restore_kept_blobs(&mut finished_ids));
+        futures::try_join!(second_round, third_round, kept_blobs.map(|_| Ok(())))?;
         progress.record_stage(comparison, Stage::VoteWindowClosed);
         denials.has_ended.store(true, Ordering::SeqCst);
-        self.wait_for_undecided_blobs(started_at.max(closed_at))
-            .await;
+        futures::join!(
+            self.wait_for_undecided_blobs(started_at.max(closed_at)),
+            self.retry_kept_blobs(finished_ids)
+        );
         Ok(())
     }
 

@@ -15,6 +15,7 @@ mod invalid_encoding;
 mod lapsed_blobs;
 mod leases;
 mod link_probe;
+mod lost_blobs;
 mod open_batches;
 mod peer_traffic;
 mod progress;
@@ -66,6 +67,8 @@ pub(crate) struct Repair {
     /// The entries of the missing list that had expired at the last sweep. The store removes them later.
     expired_missing_count: AtomicU64,
     lapsed_blobs: Arc<LapsedBlobs>,
+    /// The missing blobs that `ready` has stopped waiting for, because they had too few holders.
+    lost_blobs: Mutex<BTreeSet<BlobId>>,
     leases: KeyLeases,
     pub peer_traffic: PeerTraffic,
     /// The buckets that each peer's periodic exchange has yet to visit.
@@ -92,6 +95,7 @@ impl Repair {
             expired_missing_count: AtomicU64::new(0),
             paused_exchanges: Mutex::default(),
             lapsed_blobs: Arc::default(),
+            lost_blobs: Mutex::default(),
             leases: KeyLeases::default(),
             peer_traffic: PeerTraffic::new(thresholds),
             imports: Semaphore::new(CONCURRENT_IMPORT_COUNT),

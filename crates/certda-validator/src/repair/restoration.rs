@@ -10,10 +10,15 @@ use crate::validator::Validator;
 use certda_core::{BlobId, Refusal, Timestamp};
 use certda_net::JobClass;
 use certda_store::{Store, StoreError};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// With a longer backlog, the snapshot is taken once repair has shortened it.
 const MAX_SNAPSHOT_LENGTH: usize = 65_536;
 const MAX_SNAPSHOT_COUNT: usize = 3;
+/// A snapshot that has not become shorter for this long may wait for a lost blob.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The blobs that `ready` still waits for, each with the timestamp from which it must be kept.
 pub(super) struct MissingSnapshot {
@@ -21,6 +26,8 @@ pub(super) struct MissingSnapshot {
     /// The snapshots of `comparison` so far, this one included.
     count: usize,
     blobs: Vec<(BlobId, Timestamp)>,
+    /// When `blobs` last became shorter, or their holders were polled.
+    advanced_at: Instant,
 }
 
 /// Removes the last of `blobs` until one is neither restored, overdue, nor before `cutoff`.
@@ -74,7 +81,7 @@ impl Validator {
 
     /// Takes or shortens the snapshot, and returns it if `ready` must wait for it.
     pub(super) async fn advance_restoration(
-        &self,
+        self: &Arc<Self>,
         snapshot: Option<MissingSnapshot>,
     ) -> Result<Option<MissingSnapshot>, Refusal> {
         let comparison = self.get_current_comparison();
@@ -82,9 +89,11 @@ impl Validator {
             return Ok(None);
         }
         let cutoff = self.get_expiry_cutoff().timestamp;
-        let (mut count, mut blobs) = (snapshot
-            .filter(|snapshot| snapshot.comparison == comparison))
-        .map_or((0, Vec::new()), |snapshot| (snapshot.count, snapshot.blobs));
+        let (mut count, mut blobs, mut advanced_at) = snapshot
+            .filter(|snapshot| snapshot.comparison == comparison)
+            .map_or((0, Vec::new(), Instant::now()), |snapshot| {
+                (snapshot.count, snapshot.blobs, snapshot.advanced_at)
+            });
         if blobs.is_empty() {
             if self.get_repair_backlog() >= MAX_SNAPSHOT_LENGTH as u64 {
                 return Ok(None);
@@ -98,6 +107,13 @@ impl Validator {
             count += 1;
         }
         let is_last = blobs.is_empty() || count == MAX_SNAPSHOT_COUNT;
+        let initial_length = blobs.len();
+        if advanced_at.elapsed() >= STALL_TIMEOUT {
+            let lost_ids = self.find_lost_blobs(&blobs).await?;
+            blobs.retain(|(blob_id, _)| !lost_ids.contains(blob_id));
+            self.repair.lost_blobs.lock().extend(lost_ids);
+            advanced_at = Instant::now();
+        }
         let lapsed_blobs = self.repair.lapsed_blobs.clone();
         let shorten = move |store: &Store| {
             remove_restored_blobs(store, &mut blobs, cutoff, &lapsed_blobs).map(|()| blobs)
@@ -107,10 +123,14 @@ impl Validator {
             (self.repair.progress).record_stage(comparison, Stage::Restored);
             return Ok(None);
         }
+        if blobs.len() < initial_length {
+            advanced_at = Instant::now();
+        }
         Ok(Some(MissingSnapshot {
             comparison,
             count,
             blobs,
+            advanced_at,
         }))
     }
 }

@@ -190,8 +190,7 @@ async fn after_a_forced_recovery_ancestors_are_completed_once_their_blobs_are_po
 
 /// Only validator 2 keeps a fragment. An amendment that changes a seat needs all but `f` validators `ready`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a lost blob keeps validators from ready")]
-async fn known_issue_a_blob_that_is_lost_in_a_forced_recovery_does_not_prevent_ready() {
+async fn a_blob_that_is_lost_in_a_forced_recovery_does_not_prevent_ready() {
     let world = start_custom_network(4, &[], None).await;
     let (app, validators) = (create_app(&world), world.scenario.list_honest());
     let draft = app.create_draft(None, true);
@@ -205,15 +204,48 @@ async fn known_issue_a_blob_that_is_lost_in_a_forced_recovery_does_not_prevent_r
     };
     post_blob(&validators[..3]).await;
     wipe_and_force_recovery(&world, &validators[..2], 1).await;
-    sleep(Duration::from_secs(600)).await;
-    let ready_count = count_ready();
-
-    post_blob(&validators).await;
-    let timeout = Duration::from_secs(120);
+    let timeout = Duration::from_secs(240);
     assert!(world.wait_until(timeout, || count_ready() == 4).await);
-    world.cluster.lock().stop_all();
+    let get_warning = || get_status(&world).unwrap().warning.unwrap_or_default();
     assert!(
-        ready_count == 4,
-        "known issue: a lost blob keeps validators from ready: {ready_count} of 4 are ready"
+        get_warning().contains("lost blobs: 1,"),
+        "{}",
+        get_warning()
     );
+    let answer = read_fragment_answer(&world, draft.header.blob_id).await;
+    assert_eq!(answer, FragmentAnswer::CatchingUp);
+
+    post_blob(&validators[..3]).await;
+    wait_for_all_holders(&world, draft.header.blob_id, 120).await;
+    assert!(world.wait_until(timeout, || get_warning().is_empty()).await);
+    world.cluster.lock().stop_all();
+}
+
+/// Its fragment and that of validator 1 would restore the blob, if the read errors ended.
+#[tokio::test(start_paused = true)]
+async fn a_damaged_fragment_of_a_blob_with_too_few_holders_prevents_ready() {
+    let world = start_custom_network(4, &[], None).await;
+    let (app, validators) = (create_app(&world), world.scenario.list_honest());
+    // They fill the first block of each log.
+    post_blobs(&world, 50, None).await;
+    let draft = app.create_draft(None, true);
+    let certificate = app.propose_blob(&draft, &validators).await.unwrap();
+    app.submit_certificate(&certificate, &validators).await;
+    sleep(Duration::from_secs(5)).await;
+    let fail_reads = |range: std::ops::Range<u64>| {
+        for index in to_indexes(&[0, 2, 3]) {
+            (world.cluster.lock().get_node(index).disk).fail_file_reads("segment-", range.clone());
+        }
+    };
+    fail_reads(4096..u64::MAX);
+    let blob_id = draft.header.blob_id;
+    create_reader(&world).get_blob(blob_id).await.unwrap_err();
+    assert!(
+        !world
+            .wait_until(Duration::from_secs(240), || is_ready(&world))
+            .await
+    );
+    fail_reads(0..0);
+    wait_for_all_holders(&world, blob_id, 600).await;
+    world.cluster.lock().stop_all();
 }
