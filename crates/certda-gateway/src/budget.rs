@@ -41,7 +41,18 @@ impl ByteBudget {
 
     /// Waits up to `timeout` for `size` bytes, in arrival order.
     pub async fn reserve(&self, size: u64, timeout: Duration) -> Result<Reservation, ApiError> {
-        let result = tokio::time::timeout(timeout, self.wait_for_bytes(size)).await;
+        self.run_wait(size, timeout, self.wait_for_bytes(size))
+            .await
+    }
+
+    /// Like [`Self::reserve`], with another `wait` for the bytes.
+    pub async fn run_wait(
+        &self,
+        size: u64,
+        timeout: Duration,
+        wait: impl Future<Output = Reservation>,
+    ) -> Result<Reservation, ApiError> {
+        let result = tokio::time::timeout(timeout, wait).await;
         result.map_err(|_| self.create_refusal(size))
     }
 
@@ -86,6 +97,11 @@ impl Reservation {
             .clone()
             .try_acquire_many_owned(added_units);
         added.map(|added| self.0.merge(added)).is_ok()
+    }
+
+    /// `other` must come from the same budget.
+    pub fn merge(&mut self, other: Self) {
+        self.0.merge(other.0);
     }
 
     /// Moves all bytes to the result.

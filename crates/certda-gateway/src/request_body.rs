@@ -102,8 +102,8 @@ impl RequestBody {
         self.declared_size
     }
 
-    /// Reserves the body's size before its memory is allocated. A body of unknown length reserves the
-    /// largest size of its class, and returns the excess at its end. The reservation lasts until the last
+    /// Reserves the body's size before its memory is allocated. A body of unknown length reserves
+    /// more as it grows, and returns the excess at its end. The reservation lasts until the last
     /// slice of the result is dropped, so it also covers the writer's window and background uploads.
     pub async fn receive_bytes(
         self,
@@ -119,8 +119,8 @@ impl RequestBody {
             mut digests,
             mut missing_trailers,
         } = self;
-        let mut reserved_size = declared_size.unwrap_or(MAX_SMALL_BODY_BYTES.min(max_size));
-        let mut reservations = budget.reserve_body(share, kind, reserved_size).await?;
+        let initial_size = declared_size.unwrap_or(MAX_SMALL_BODY_BYTES.min(max_size));
+        let mut reservation = budget.reserve_body(share, kind, initial_size).await?;
         let capacity = declared_size.and_then(|size| usize::try_from(size).ok());
         let mut bytes = Vec::with_capacity(capacity.unwrap_or(0));
 
@@ -144,9 +144,9 @@ impl RequestBody {
                 missing_trailers.retain(|name| !trailers.contains_key(name));
             }
             let chunk = frame.into_data().unwrap_or_default();
-            if check_size((bytes.len() + chunk.len()) as u64, max_size)? > reserved_size {
-                reserved_size = max_size;
-                reservations = budget.promote_body(share, kind, reserved_size).await?;
+            let size = check_size((bytes.len() + chunk.len()) as u64, max_size)?;
+            if size > reservation.get_size() {
+                budget.grow_body(share, kind, &mut reservation, size).await?;
                 // The wait for the budget does not count against the client.
                 deadline = TransferDeadline::start(client_timeout);
             }
@@ -159,10 +159,6 @@ impl RequestBody {
             )));
         }
         bytes.shrink_to_fit();
-        let reservations = reservations.into_iter();
-        let bytes = reservations.fold(bytes.into(), |bytes, reservation| {
-            reservation.attach_to(bytes)
-        });
-        check_digests(bytes, digests).await
+        check_digests(reservation.attach_to(bytes.into()), digests).await
     }
 }

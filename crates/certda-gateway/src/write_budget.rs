@@ -2,11 +2,13 @@
 //!
 //! Small and large bodies have separate budgets, so a small write never waits for a large one. Of
 //! each, an app has a share, so a stalled app cannot exhaust it. A request acquires in one order
-//! (small before large, share before total), which rules out a deadlock.
+//! (small before large, share before total), which rules out a deadlock. Bodies of unknown length grow
+//! in the large budget, and those that may still grow always leave room for one to reach its limit.
 
 use crate::budget::{ByteBudget, Reservation};
 use crate::error::{ApiError, Reason};
 use crate::memory::BudgetCapacities;
+use bytes::Bytes;
 use futures::FutureExt;
 use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -63,6 +65,8 @@ impl SizeClasses {
 
 pub struct WriteBudget {
     total: SizeClasses,
+    /// The part of `total.large` that growing bodies may hold.
+    growing_bodies: ByteBudget,
     share_capacities: [u64; 2],
     max_blob_bytes: u64,
     queue_timeout: Duration,
@@ -72,6 +76,26 @@ pub struct AppShare {
     classes: SizeClasses,
     /// By [`WriteKind`].
     waiting_writes: [Semaphore; 2],
+}
+
+/// The memory of one body.
+pub struct BodyReservation {
+    /// The last is that of the total.
+    parts: Vec<Reservation>,
+    size: u64,
+    /// From `growing_bodies`.
+    growth: Option<Reservation>,
+}
+
+impl BodyReservation {
+    /// Takes the size of `bytes`, and lasts until the last slice of the result is dropped.
+    pub fn attach_to(self, bytes: Bytes) -> Bytes {
+        (self.parts.into_iter()).fold(bytes, |bytes, part| part.attach_to(bytes))
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.size
+    }
 }
 
 /// An app's share and the total of each size class.
@@ -108,8 +132,13 @@ impl WriteBudget {
         let (small_bytes, large_bytes) =
             (capacities.small_write_bytes, capacities.large_write_bytes);
         let names = ["small write", "large write"];
+        let spare_bytes = large_bytes.saturating_sub(max_blob_bytes);
         Self {
             total: SizeClasses::new(names, [small_bytes, large_bytes], max_blob_bytes),
+            growing_bodies: ByteBudget::new(
+                names[1],
+                spare_bytes - spare_bytes % MAX_SMALL_BODY_BYTES,
+            ),
             share_capacities: [small_bytes / 4, large_bytes / 2],
             max_blob_bytes,
             queue_timeout,
@@ -141,17 +170,21 @@ impl WriteBudget {
         share: Option<&AppShare>,
         kind: WriteKind,
         size: u64,
-    ) -> Result<Vec<Reservation>, ApiError> {
+    ) -> Result<BodyReservation, ApiError> {
         let _permit = (share.map(|share| share.admit_waiting_write(kind))).transpose()?;
         let start = Instant::now();
-        let mut reservations = Vec::new();
+        let mut parts = Vec::new();
         for classes in (share.map(|share| &share.classes).into_iter()).chain([&self.total]) {
             for budget in classes.select_budgets(kind, size) {
                 let timeout = self.queue_timeout.saturating_sub(start.elapsed());
-                reservations.push(budget.reserve(size, timeout).await?);
+                parts.push(budget.reserve(size, timeout).await?);
             }
         }
-        Ok(reservations)
+        Ok(BodyReservation {
+            parts,
+            size,
+            growth: None,
+        })
     }
 
     /// Permits a small block to be received before its turn. `None` unless that leaves room for the
@@ -172,21 +205,73 @@ impl WriteBudget {
             .collect()
     }
 
-    /// Like [`Self::reserve_body`], for a body that has outgrown the small reservation that it holds.
-    pub async fn promote_body(
+    /// Raises the reservation of a body of unknown length to at least `size`, above the small bodies.
+    pub async fn grow_body(
         &self,
         share: Option<&AppShare>,
         kind: WriteKind,
+        body: &mut BodyReservation,
         size: u64,
-    ) -> Result<Vec<Reservation>, ApiError> {
-        if let Some(result) = self.reserve_body(share, kind, size).now_or_never() {
-            return result;
+    ) -> Result<(), ApiError> {
+        if body.size > MAX_SMALL_BODY_BYTES {
+            return self.grow_large_body(body, size).await;
         }
-        let _waiting_bytes = (share.map(|share| &share.classes).into_iter())
-            .chain([&self.total])
-            .map(|classes| classes.promotions.try_reserve(MAX_SMALL_BODY_BYTES))
-            .collect::<Result<Vec<_>, _>>()?;
-        self.reserve_body(share, kind, size).await
+        let promote = async || {
+            let _permit = (share.map(|share| share.admit_waiting_write(kind))).transpose()?;
+            let mut large = BodyReservation {
+                parts: Vec::new(),
+                size: 0,
+                growth: None,
+            };
+            // The share may hold only one largest body, so two could not both grow in it.
+            if let Some(AppShare { classes, .. }) = share {
+                let part = classes
+                    .large
+                    .reserve(self.max_blob_bytes, self.queue_timeout);
+                large.parts.push(part.await?);
+            }
+            self.grow_large_body(&mut large, size).await.map(|()| large)
+        };
+        *body = match promote().now_or_never() {
+            Some(result) => result?,
+            None => {
+                let _waiting_bytes = (share.map(|share| &share.classes).into_iter())
+                    .chain([&self.total])
+                    .map(|classes| classes.promotions.try_reserve(MAX_SMALL_BODY_BYTES))
+                    .collect::<Result<Vec<_>, _>>()?;
+                promote().await?
+            }
+        };
+        Ok(())
+    }
+
+    /// Doubles the reservation. If `growing_bodies` is full, it takes the blob limit, so it never waits again.
+    async fn grow_large_body(&self, body: &mut BodyReservation, size: u64) -> Result<(), ApiError> {
+        let size = size.next_power_of_two().min(self.max_blob_bytes);
+        let can_double = match &mut body.growth {
+            Some(growth) => growth.try_resize(size),
+            None => {
+                body.growth = self.growing_bodies.try_reserve(size).ok();
+                body.growth.is_some()
+            }
+        };
+        let size = if can_double {
+            size
+        } else {
+            self.max_blob_bytes
+        };
+        let added = (self
+            .total
+            .large
+            .reserve(size - body.size, self.queue_timeout))
+        .await?;
+        match body.parts.last_mut().filter(|_| body.size > 0) {
+            Some(total) => total.merge(added),
+            None => body.parts.push(added),
+        }
+        body.size = size;
+        body.growth.take_if(|_| size == self.max_blob_bytes);
+        Ok(())
     }
 }
 
@@ -208,6 +293,31 @@ mod tests {
                 Vec::from_iter((0..16).filter_map(reserve_at_once)).len()
             };
             assert_eq!(tokio::join!(blobs, states).1, 16);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bodies_that_all_grow_to_the_blob_limit_never_wait_for_each_other_in_a_cycle() {
+        for (max_buffered_bytes, max_blob_bytes) in [
+            (329 << 20, 64 << 20),
+            (64 << 20, 64 << 20),
+            (99 << 20, 10_000_000),
+        ] {
+            let capacities = BudgetCapacities::new(max_buffered_bytes, max_blob_bytes);
+            let budget = WriteBudget::new(&capacities, max_blob_bytes, Duration::from_secs(600));
+            let receive_body = async |_| {
+                let (share, kind) = (budget.create_app_share(), WriteKind::State);
+                let mut body = budget.reserve_body(Some(&share), kind, 1 << 20).await?;
+                while let size = body.get_size()
+                    && size < max_blob_bytes
+                {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    (budget.grow_body(Some(&share), kind, &mut body, size + 1)).await?;
+                }
+                Ok::<_, ApiError>(())
+            };
+            (futures::future::try_join_all((0..20).map(receive_body)).await).unwrap();
+            assert_eq!(budget.get_reserved_bytes(), 0);
         }
     }
 

@@ -456,10 +456,8 @@ async fn chunked_bodies_that_wait_for_the_large_budget_leave_room_for_small_ones
     expect_json(gateway.put(BLOB_PATH, generate_bytes(1 << 20))).await;
 }
 
-/// Beyond 1 MiB, a body of unknown length reserves the blob limit, and the large budget has room for two.
 #[tokio::test]
-#[should_panic(expected = "known issue: two chunked uploads block large writes")]
-async fn known_issue_two_chunked_uploads_leave_room_for_the_large_write_of_a_third_app() {
+async fn two_chunked_uploads_leave_room_for_the_large_write_of_a_third_app() {
     let options = "--validators 4 --apps 3 --max-blob-size 64MiB";
     let network = TestNetwork(crate::harness::Workspace::with_localnet(options));
     let gateway = (network.start_gateway("--apps-dir apps --client-timeout 10m")).await;
@@ -471,10 +469,8 @@ async fn known_issue_two_chunked_uploads_leave_room_for_the_large_write_of_a_thi
         socket.write_all(chunk.as_bytes()).await.unwrap();
         uploads.push(socket);
     }
-    (gateway.wait_for_metric("buffered_write_bytes", 128 << 20)).await;
-    let write = expect_json(gateway.put(&paths[2], generate_bytes(2 << 20)));
-    let result = tokio::time::timeout(std::time::Duration::from_secs(5), write).await;
-    result.expect("known issue: two chunked uploads block large writes");
+    (gateway.wait_for_metric("buffered_write_bytes", 4 << 20)).await;
+    expect_json(gateway.put(&paths[2], generate_bytes(2 << 20))).await;
 }
 
 #[tokio::test]
