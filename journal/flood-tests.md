@@ -55,7 +55,7 @@ In the phase after each of these, the median was back at 4 to 12 ms and no reque
 | Anonymous clients stopped every new connection to the gateway for 26 s | A closing connection could abandon only the response to a read. Pipelined requests such as `POST /health` left a refusal unread instead, for the client timeout | Fixed: any response may be abandoned. The same 45 s then took at most 2 s. `unread_refusals_on_every_connection_*` |
 | With all loads, a validator could not open a segment, and 77 reads got `storage_failed` | An evicted connection closes when its task runs. On saturated cores the accept loop ran ahead, and took the 512 descriptors that were reserved for files | Fixed: at most 64 evicted connections are open. No later run logged an error. `evicted_connections_do_not_take_*` |
 | Waiting reads delay every new connection to the gateway | Streams may take three quarters of the connections. A read that waits for a budget keeps one of the rest for 5 s or more, and is never closed. The listen backlog is served in order, and beyond its 4,096 entries the kernel drops connections | [Fixed later](bugs/readers-take-gateway-connections.md) |
-| A flood of one app's head can get other readers of that head refused | The shares of lookups are by app and state, and not by client address. It needed validators that were saturated too | Open, without a test |
+| A flood of one app's head can get other readers of that head refused | The shares of lookups are by app and state, and not by client address. It needed validators that were saturated too | [Fixed later](bugs/lookup-flood-refuses-other-readers.md) |
 
 Closing waiting reads for a new connection was considered, and not built. Each connection is still spared for 1 s, so by calculation that divides the delay by about five, and does not bound it.
 A bound needs a limit for each address, which a proxy has.

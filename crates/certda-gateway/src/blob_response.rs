@@ -2,7 +2,7 @@
 
 use crate::error::Reason;
 use axum::body::Body;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum_extra::TypedHeader;
 use axum_extra::headers::{ContentRange, ETag, HeaderMapExt, IfNoneMatch, IfRange};
@@ -31,6 +31,15 @@ impl DownloadContent for Bytes {
 pub fn mark_immutable(response: impl IntoResponse) -> Response {
     let headers = [(header::CACHE_CONTROL, "public, max-age=31536000, immutable")];
     (headers, response).into_response()
+}
+
+/// For a cacheable `response` whose URL has a sequence. The URL names no network, so it gets other
+/// content if a network is recreated with the same app keys.
+pub fn limit_cache_age(mut response: Response) -> Response {
+    if let Some(value) = response.headers_mut().get_mut(header::CACHE_CONTROL) {
+        *value = HeaderValue::from_static("public, max-age=60");
+    }
+    response
 }
 
 pub fn create_download_response(content: impl DownloadContent) -> Response {

@@ -75,6 +75,8 @@ pub struct GatewayContext {
     app_listings: Arc<Semaphore>,
     /// Cancelled when the gateway stops listening.
     pub shutdown: CancellationToken,
+    /// Cancelled a timeout after `shutdown`. A range of blocks then ends after its current frame.
+    pub drain_end: CancellationToken,
 }
 
 pub struct InvalidCertificate {
@@ -167,6 +169,7 @@ impl GatewayContext {
             )),
             app_listings: Arc::new(Semaphore::new(MAX_APP_LISTING_COUNT)),
             shutdown: CancellationToken::new(),
+            drain_end: CancellationToken::new(),
         })
     }
 
@@ -196,6 +199,7 @@ impl GatewayContext {
     /// Looks up the state at `sequence`, or the head for `None`, within the app's share.
     pub async fn look_up_state(
         &self,
+        source: ConnectionOwner,
         app_id: AppId,
         sequence: Option<u64>,
     ) -> Result<Verified<Certificate>, ApiError> {
@@ -207,7 +211,13 @@ impl GatewayContext {
             }
         };
         let (shares, budget) = (&self.lookup_shares, &self.lookup_budget);
-        let lookup = shares.run_lookup(budget, (app_id, sequence), READ_QUEUE_TIMEOUT, look_up);
+        let lookup = shares.run_lookup(
+            budget,
+            source,
+            (app_id, sequence),
+            READ_QUEUE_TIMEOUT,
+            look_up,
+        );
         Ok(lookup.await??)
     }
 
@@ -215,11 +225,12 @@ impl GatewayContext {
     /// lookup budget, and ends early at a shutdown.
     pub async fn find_state(
         &self,
+        source: ConnectionOwner,
         app_id: AppId,
         sequence: u64,
         wait: Duration,
     ) -> Result<Verified<Certificate>, ApiError> {
-        let look_up = || self.look_up_state(app_id, Some(sequence));
+        let look_up = || self.look_up_state(source, app_id, Some(sequence));
         if wait.is_zero() {
             return look_up().await;
         }

@@ -41,7 +41,7 @@ pub struct ClientProgress {
 }
 
 /// Whose share of the server's resources a connection uses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ConnectionOwner {
     /// An IPv4 address, or an IPv6 /64 prefix, that has proved no key.
     Anonymous(IpAddr),

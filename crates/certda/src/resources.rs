@@ -38,7 +38,21 @@ pub fn get_memory_limit_bytes() -> Option<u64> {
         ProcessRefreshKind::nothing(),
     );
     system.refresh_processes_specifics(processes, false, kind);
-    Some(system.process(id)?.cgroup_limits()?.total_memory)
+    let max_bytes = system.process(id)?.cgroup_limits()?.total_memory;
+    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let high_bytes = read_memory_high_bytes(Path::new("/sys/fs/cgroup"), &groups);
+    Some(max_bytes.min(high_bytes.unwrap_or(u64::MAX)))
+}
+
+/// The lowest `memory.high` (systemd's `MemoryHigh=`) of the version 2 control group in `groups`, and of
+/// its ancestors. The kernel stalls a process above it.
+fn read_memory_high_bytes(mount_point: &Path, groups: &str) -> Option<u64> {
+    let group = groups.lines().find_map(|line| line.strip_prefix("0::/"))?;
+    let read_limit = |group| {
+        let text = std::fs::read_to_string(mount_point.join(group).join("memory.high")).ok()?;
+        text.trim().parse().ok()
+    };
+    Path::new(group).ancestors().filter_map(read_limit).min()
 }
 
 pub fn get_available_disk_bytes(directory: &Path) -> Result<u64> {
@@ -73,4 +87,23 @@ pub fn map_in_parallel<T: Sync, U: Send>(
         }
         Ok(results)
     })
+}
+
+#[test]
+fn the_lowest_memory_high_of_a_group_and_its_ancestors_applies() {
+    let directory = tempfile::tempdir().unwrap();
+    for (group, limit) in [
+        ("", "3000\n"),
+        ("a", "1000\n"),
+        ("a/b", "max\n"),
+        ("a/b/c", "2000\n"),
+    ] {
+        let group = directory.path().join(group);
+        std::fs::create_dir_all(&group).unwrap();
+        std::fs::write(group.join("memory.high"), limit).unwrap();
+    }
+    let read_limit = |groups| read_memory_high_bytes(directory.path(), groups);
+    assert_eq!(read_limit("1:cpu:/\n0::/a/b/c\n"), Some(1000));
+    assert_eq!(read_limit("0::/\n"), Some(3000));
+    assert_eq!(read_limit("1:memory:/a\n"), None);
 }

@@ -3,7 +3,7 @@
 use super::reads::{ReadFailures, describe_expiry, find_retained_state};
 use super::schemas::{Binary, StatePath};
 use super::{ApiPath, ApiQuery, SharedContext};
-use crate::blob_response::{create_download_response, mark_immutable};
+use crate::blob_response::{create_download_response, limit_cache_age, mark_immutable};
 use crate::download::Download;
 use crate::error::{ApiError, ErrorBody, Reason};
 use axum::Extension;
@@ -52,7 +52,8 @@ pub async fn get_range_proof(
     WithRejection(Query(RangeQuery { offset, length }), _): ApiQuery<RangeQuery>,
 ) -> Result<Response, ApiError> {
     check_range_length(length).map_err(|error| Reason::InvalidRequest.with_message(error))?;
-    let certificate = find_retained_state(&context, app_id, sequence, Duration::ZERO).await?;
+    let certificate =
+        find_retained_state(&context, source, app_id, sequence, Duration::ZERO).await?;
     let result = context.read_certified_blob(source, &certificate).await;
     let block = describe_expiry(&context, app_id, sequence, result).await?;
     let size = block.bytes.len() as u64;
@@ -70,7 +71,9 @@ pub async fn get_range_proof(
     };
     let environment = &context.client.environment;
     match environment.run_job(JobClass::Compute, job).await {
-        Ok(download) => Ok(mark_immutable(create_download_response(download))),
+        Ok(download) => Ok(limit_cache_age(mark_immutable(create_download_response(
+            download,
+        )))),
         Err(RangeProofError::Opening(OpeningError::Range(error))) => {
             let content_range = TypedHeader(ContentRange::unsatisfied_bytes(size));
             let error = Reason::RangeNotSatisfiable.with_message(error);

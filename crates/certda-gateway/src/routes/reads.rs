@@ -5,7 +5,9 @@ use super::schemas::{
     encode_certificate_hex,
 };
 use super::{ApiPath, ApiQuery, SharedContext};
-use crate::blob_response::{create_blob_response, create_download_response, mark_immutable};
+use crate::blob_response::{
+    create_blob_response, create_download_response, limit_cache_age, mark_immutable,
+};
 use crate::context::GatewayContext;
 use crate::download::Download;
 use crate::error::{ApiError, ErrorBody, Reason};
@@ -99,11 +101,12 @@ fn create_unfinished_error() -> ApiError {
 
 pub(super) async fn find_retained_state(
     context: &GatewayContext,
+    source: ConnectionOwner,
     app_id: AppId,
     sequence: u64,
     wait: Duration,
 ) -> Result<Verified<Certificate>, ApiError> {
-    match context.find_state(app_id, sequence, wait).await {
+    match context.find_state(source, app_id, sequence, wait).await {
         Err(error) => Err(confirm_expiry(context, app_id, sequence, error).await),
         result => result,
     }
@@ -181,11 +184,12 @@ pub async fn get_block(
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     // Two steps, so that a client that polls for a future block reserves no blob memory.
-    let certificate = find_retained_state(&context, app_id, sequence, query.get_wait()?).await?;
+    let certificate =
+        find_retained_state(&context, source, app_id, sequence, query.get_wait()?).await?;
     let blob_id = certificate.subject.blob_id();
     let result = context.read_certified_blob(source, &certificate).await;
     let download = describe_expiry(&context, app_id, sequence, result).await?;
-    let response = create_blob_response(&headers, blob_id, download);
+    let response = limit_cache_age(create_blob_response(&headers, blob_id, download));
     let certificate_hex = encode_certificate_hex(&context, &certificate);
     Ok(([("certda-certificate", certificate_hex)], response).into_response())
 }
@@ -234,11 +238,14 @@ pub async fn get_invalid_encoding_proof(
 )]
 pub async fn get_state(
     State(context): SharedContext,
+    Extension(source): Extension<ConnectionOwner>,
     WithRejection(Path(StatePath { app_id, sequence }), _): ApiPath<StatePath>,
     WithRejection(Query(query), _): ApiQuery<WaitQuery>,
 ) -> Result<Response, ApiError> {
-    let certificate = find_retained_state(&context, app_id, sequence, query.get_wait()?).await?;
-    describe_state_certificate(&context, &certificate).map(mark_immutable)
+    let certificate =
+        find_retained_state(&context, source, app_id, sequence, query.get_wait()?).await?;
+    let state = describe_state_certificate(&context, &certificate)?;
+    Ok(limit_cache_age(mark_immutable(state)))
 }
 
 /// Retrieves the certificate of an app's latest state
@@ -248,10 +255,11 @@ pub async fn get_state(
 )]
 pub async fn get_head(
     State(context): SharedContext,
+    Extension(source): Extension<ConnectionOwner>,
     WithRejection(Path(AppPath { app_id }), _): ApiPath<AppPath>,
 ) -> Result<Json<StateCertificate>, ApiError> {
     // A certified head never expires.
-    let certificate = match context.look_up_state(app_id, None).await {
+    let certificate = match context.look_up_state(source, app_id, None).await {
         Err(error) if error.reason == Reason::Expired => Err(create_unfinished_error()),
         result => result,
     }?;

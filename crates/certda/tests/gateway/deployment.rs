@@ -79,26 +79,24 @@ async fn standard_digest_forms_and_many_headers_are_accepted() {
 async fn only_reads_that_stay_true_may_be_cached() {
     let network = TestNetwork::start();
     let gateway = network.start_gateway(OPTIONS).await;
-    expect_json(gateway.put_block(0, "first")).await;
+    let state = expect_json(gateway.put_block(0, "first")).await;
     let commitment = hex::encode(expect_bytes(gateway.put("/put", "batch")).await);
-    for (path, status, is_immutable) in [
-        ("/v1/apps/{app}/blocks/0", 200, true),
-        ("/v1/apps/{app}/states/0", 200, true),
+    let (limited, immutable) = ("public, max-age=60", "public, max-age=31536000, immutable");
+    let range_proof_path = "/v1/apps/{app}/blocks/0/range-proof?offset=0&length=1";
+    for (path, status, expected) in [
+        ("/v1/apps/{app}/blocks/0", 200, limited),
+        ("/v1/apps/{app}/states/0", 200, limited),
+        (range_proof_path, 200, limited),
         (
-            "/v1/apps/{app}/blocks/0/range-proof?offset=0&length=1",
+            &format!("/v1/blobs/{}", get_text(&state, "blob_id")),
             200,
-            true,
+            immutable,
         ),
-        (&format!("/get/0x{commitment}"), 200, true),
-        ("/v1/apps/{app}/head", 200, false),
-        ("/v1/apps/{app}/states/1", 404, false),
+        (&format!("/get/0x{commitment}"), 200, immutable),
+        ("/v1/apps/{app}/head", 200, "no-store"),
+        ("/v1/apps/{app}/states/1", 404, "no-store"),
     ] {
         let response = expect_status(gateway.get(path), status).await;
-        let expected = if is_immutable {
-            "public, max-age=31536000, immutable"
-        } else {
-            "no-store"
-        };
         assert_eq!(response.headers()["cache-control"], expected, "{path}");
     }
 }
