@@ -69,6 +69,7 @@ services:
 
   gateway:
     <<: *server
+    stop_grace_period: 150s
     command:
       - gateway
       - --network=/etc/certda/network.toml

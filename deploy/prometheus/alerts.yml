@@ -171,9 +171,12 @@ groups:
         annotations:
           summary: Gateway {{ $labels.instance }} is unreachable
 
+      # Status 499 stands for a request whose client has left before the response.
       - alert: CertdaGatewayFailing
         expr: >-
-          sum by (instance, access) (rate(certda_gateway_request_duration_seconds_count{status=~"429|5.."}[5m]))
+          sum by (instance, access) (
+            rate(certda_gateway_request_duration_seconds_count{status=~"429|5.."}[5m])
+            or rate(certda_gateway_request_duration_seconds_count{access="write",status=~"403|499"}[5m]))
           / sum by (instance, access) (rate(certda_gateway_request_duration_seconds_count[5m])) > 0.05
         for: 5m
         labels: {severity: critical}

@@ -210,10 +210,19 @@ tests:
       - {series: 'certda_gateway_request_duration_seconds_count{instance="good",access="write",status="503"}', values: 0+1x30}
       - {series: 'certda_gateway_request_duration_seconds_count{instance="bad",access="write",status="200"}', values: 0+90x30}
       - {series: 'certda_gateway_request_duration_seconds_count{instance="good",access="write",status="200"}', values: 0+99x30}
+      - {series: 'certda_gateway_request_duration_seconds_count{instance="good",access="read",status="499"}', values: 0+10x30}
+      - {series: 'certda_gateway_request_duration_seconds_count{instance="abandoned",access="write",status="499"}', values: 0+10x30}
+      - {series: 'certda_gateway_request_duration_seconds_count{instance="revoked",access="write",status="403"}', values: 0+10x30}
     alert_rule_test:
       - alertname: CertdaGatewayFailing
         eval_time: 25m
         exp_alerts:
+          - exp_labels: {instance: abandoned, access: write, severity: critical}
+            exp_annotations:
+              summary: Gateway abandoned fails or refuses over 5% of requests
+          - exp_labels: {instance: revoked, access: write, severity: critical}
+            exp_annotations:
+              summary: Gateway revoked fails or refuses over 5% of requests
           - exp_labels: {instance: bad, access: write, severity: critical}
             exp_annotations:
               summary: Gateway bad fails or refuses over 5% of requests

@@ -12,15 +12,17 @@ use utoipa::ToSchema;
 
 const MAX_SAMPLE_COUNT: usize = 4096;
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(30);
+/// What proxies record for a request whose connection closed before its response.
+const ABANDONED_STATUS: u16 = 499;
 
 /// Every value comes from a fixed set, never from a client.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
-pub struct RequestLabels {
+struct RequestLabels {
     /// The route's template.
-    pub route: String,
+    route: String,
     /// `read` or `write`.
-    pub access: &'static str,
-    pub status: u16,
+    access: &'static str,
+    status: u16,
 }
 
 pub struct Metrics {
@@ -33,7 +35,7 @@ pub struct Metrics {
     pub retrieved_bytes: Counter,
     pub write_latency: RecentLatency,
     pub read_latency: RecentLatency,
-    /// Writes that ended with 429 or 5xx, or whose client left before the response.
+    /// Writes that ended with 403, 429 or 5xx, or whose client left before the response.
     pub failed_writes: RecentLatency,
 }
 
@@ -81,16 +83,17 @@ impl Metrics {
         }
     }
 
-    pub fn record_request(&self, labels: &RequestLabels, duration: Duration) {
-        let histogram = self.request_duration.get_or_create(labels);
-        histogram.observe(duration.as_secs_f64());
-    }
-
-    pub fn observe_write(&self) -> WriteObservation<'_> {
-        WriteObservation {
-            failed_writes: &self.failed_writes,
+    pub fn observe_request(&self, route: String, is_read: bool) -> RequestObservation<'_> {
+        let access = if is_read { "read" } else { "write" };
+        RequestObservation {
+            metrics: self,
             start: Instant::now(),
-            status: None,
+            is_read,
+            labels: RequestLabels {
+                route,
+                access,
+                status: ABANDONED_STATUS,
+            },
         }
     }
 
@@ -101,23 +104,26 @@ impl Metrics {
     }
 }
 
-/// A client that times out first drops the request, and with it this, before there is a status.
-pub struct WriteObservation<'a> {
-    failed_writes: &'a RecentLatency,
+/// Records its request when it is dropped, so also one whose client has left before the response.
+pub struct RequestObservation<'a> {
+    metrics: &'a Metrics,
     start: Instant,
-    status: Option<u16>,
+    is_read: bool,
+    labels: RequestLabels,
 }
 
-impl WriteObservation<'_> {
+impl RequestObservation<'_> {
     pub fn record_status(mut self, status: u16) {
-        self.status = Some(status);
+        self.labels.status = status;
     }
 }
 
-impl Drop for WriteObservation<'_> {
+impl Drop for RequestObservation<'_> {
     fn drop(&mut self) {
-        if matches!(self.status, None | Some(429 | 500..)) {
-            self.failed_writes.record_since(self.start);
+        let histogram = self.metrics.request_duration.get_or_create(&self.labels);
+        histogram.observe(self.start.elapsed().as_secs_f64());
+        if !self.is_read && matches!(self.labels.status, 403 | 429 | ABANDONED_STATUS | 500..) {
+            self.metrics.failed_writes.record_since(self.start);
         }
     }
 }

@@ -227,6 +227,10 @@ impl RangeDownload {
             let has_chunk = !self.chunk.is_empty();
             let item = tokio::select! {
                 biased;
+                () = context.drain_end.cancelled(), if self.suspended_frame.is_none() => {
+                    let message = "the gateway is shutting down; request the rest of the range";
+                    return Err(Reason::Unavailable.with_message(message).into());
+                }
                 // Without progress, the blob may be unavailable, and turns would follow for ever.
                 () = &mut abandonment => return match self.options.from > first_sequence {
                     true => Ok(true),

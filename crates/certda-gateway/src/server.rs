@@ -4,12 +4,14 @@ use crate::app_scanner::AppScanner;
 use crate::connection::serve_connection;
 use crate::context::GatewayContext;
 use crate::idle_connections::IdleConnections;
+use crate::readiness::monitor_quorum;
 use crate::routes::create_router;
 use crate::status::serve_status_refreshes;
 use crate::{GatewayConfig, GatewayLimits, StartError, TrustedProxy};
 use axum::serve::Listener;
 use certda_client::{Client, Reader, Writer};
 use certda_core::AppId;
+use rustix::net::sockopt::set_tcp_user_timeout;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
@@ -19,13 +21,14 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 const LISTEN_BACKLOG: u32 = 4096;
-const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// At the connection limit, a further idle connection is closed if none has ended for this long.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
 /// One connection for writes, and one for reads.
 const DESCRIPTORS_PER_VALIDATOR: usize = 2;
 /// For the standard streams, the runtime, the listener, name resolution and the scan for apps.
 const SPARE_DESCRIPTORS: usize = 64;
+/// The kernel also applies it to a closed receive window, which a slow client has for seconds.
+const MIN_USER_TIMEOUT: Duration = Duration::from_secs(60);
 const EPOCH_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A gateway that has read its app directories and bound its address.
@@ -60,8 +63,8 @@ impl Gateway {
         let listen = config.listen;
         let context = Arc::new(GatewayContext::new(client, &config)?);
         let scanner = AppScanner::start(context.clone(), &config).await?;
-        let (listener, address) =
-            bind_listener(listen).map_err(|cause| StartError::Listen { listen, cause })?;
+        let (listener, address) = bind_listener(listen, config.limits.client_timeout)
+            .map_err(|cause| StartError::Listen { listen, cause })?;
         Ok(Self {
             context,
             scanner,
@@ -90,11 +93,16 @@ impl Gateway {
 
     /// Serves until `shutdown` completes. Then answers the requests in progress, waits for the
     /// writes of clients that have disconnected, and flushes every writer.
+    ///
+    /// # Panics
+    /// If a background task does. The gateway would otherwise look healthy while it keeps revoked
+    /// tokens, for example.
     pub async fn serve(mut self, shutdown: impl Future<Output = ()>) {
         let context = self.context;
         let mut background_tasks = JoinSet::new();
         background_tasks.spawn(serve_status_refreshes(context.clone()));
         background_tasks.spawn(follow_epochs(context.reader.clone()));
+        background_tasks.spawn(monitor_quorum(context.clone()));
         let swept = context.clone();
         background_tasks.spawn(async move { swept.blob_cache.run_sweeps().await });
         background_tasks.spawn(self.scanner.run_scans(self.scan_requests));
@@ -127,6 +135,9 @@ impl Gateway {
             tokio::select! {
                 biased;
                 () = &mut shutdown => break,
+                Some(result) = background_tasks.join_next() => {
+                    panic!("a background task of the gateway has ended: {result:?}");
+                }
                 Some(_) = connections.join_next() => {
                     context.metrics.open_connections.dec();
                 }
@@ -139,24 +150,26 @@ impl Gateway {
 
         drop((self.listener, accepted));
         shutdown_token.cancel();
-        let drain_timeout = client_timeout.max(context.client.timeout);
         context.write_requests.close();
-        // A write has its own deadlines, and needs authorization. A download must not delay the exit.
-        let drain_end = async {
-            tokio::time::sleep(drain_timeout).await;
-            context.write_requests.wait().await;
-            tokio::time::sleep(LINGER_TIMEOUT).await;
+        context.write_tasks.close();
+        // A supervisor may kill the process during a long download, so the writers do not wait for it.
+        let end_other_work = async {
+            let end_ranges = async {
+                tokio::time::sleep(client_timeout.max(context.client.timeout)).await;
+                context.drain_end.cancel();
+            };
+            tokio::join!(finish_writes(&context), end_ranges);
+            tracing::info!("the writes are finished; waiting for downloads");
+            std::future::pending().await
         };
+        // Every transfer has a minimum rate, and every wait a timeout.
         tokio::select! {
             biased;
-            _ = connections.join_all() => {}
-            () = drain_end => tracing::warn!(?drain_timeout, "closing connections that are still busy"),
+            () = async { while connections.join_next().await.is_some() {} } => {}
+            () = end_other_work => {}
         }
-        context.write_tasks.close();
-        context.write_tasks.wait().await;
         background_tasks.shutdown().await;
-        let writers = context.apps.list_writers();
-        futures::future::join_all(writers.iter().map(Writer::flush)).await;
+        finish_writes(&context).await;
     }
 }
 
@@ -172,14 +185,30 @@ fn release_connections(context: &GatewayContext, idle_connections: &IdleConnecti
     }
 }
 
-fn bind_listener(address: SocketAddr) -> std::io::Result<(TcpListener, SocketAddr)> {
+async fn finish_writes(context: &GatewayContext) {
+    context.write_requests.wait().await;
+    context.write_tasks.wait().await;
+    let writers = context.apps.list_writers();
+    futures::future::join_all(writers.iter().map(Writer::flush)).await;
+}
+
+fn bind_listener(
+    address: SocketAddr,
+    client_timeout: Duration,
+) -> std::io::Result<(TcpListener, SocketAddr)> {
     let socket = match address {
         SocketAddr::V4(_) => TcpSocket::new_v4()?,
         SocketAddr::V6(_) => TcpSocket::new_v6()?,
     };
     socket.set_reuseaddr(true)?;
-    // Accepted sockets inherit this option.
+    // Accepted sockets inherit these options.
     socket.set_nodelay(true)?;
+    // A follower that has vanished never acknowledges a keepalive, which fits the socket's buffer.
+    let user_timeout = client_timeout.max(MIN_USER_TIMEOUT);
+    set_tcp_user_timeout(
+        &socket,
+        i32::try_from(user_timeout.as_millis()).map_or(0, i32::cast_unsigned),
+    )?;
     socket.bind(address)?;
     let address = socket.local_addr()?;
     Ok((socket.listen(LISTEN_BACKLOG)?, address))
@@ -201,4 +230,13 @@ fn lower_connection_limit(limits: &mut GatewayLimits, validator_count: usize) {
             "the limit on open descriptors lowers --max-connections"
         );
     }
+}
+
+#[tokio::test]
+async fn accepted_connections_have_a_user_timeout() {
+    let client_timeout = 2 * MIN_USER_TIMEOUT;
+    let (listener, address) = bind_listener(([127, 0, 0, 1], 0).into(), client_timeout).unwrap();
+    let _client = TcpStream::connect(address).await.unwrap();
+    let (socket, _) = listener.accept().await.unwrap();
+    assert_eq!(rustix::net::sockopt::tcp_user_timeout(&socket), Ok(120_000));
 }

@@ -50,7 +50,7 @@ pub struct NetworkStatus {
     /// Empty unless `apps_problem` is set. Then it has the latest verified heads that the gateway
     /// has seen or can still get; later ones may exist.
     last_known_apps: Vec<AppEntry>,
-    /// Writes that this gateway answered with 429 or 5xx, or whose client left first, in the last 30 seconds, at most 4,096.
+    /// Writes that this gateway answered with 403, 429 or 5xx, or whose client left first, in the last 30 seconds, at most 4,096.
     failed_write_count: usize,
     write_latency: Option<LatencySummary>,
     read_latency: Option<LatencySummary>,

@@ -100,10 +100,14 @@ impl AsyncWrite for DeadlineStream<'_> {
         {
             deadline.expiry += flushed_at.elapsed();
         }
-        let Poll::Ready(byte_count) =
-            Pin::new(&mut self.socket).poll_write_vectored(context, buffers)?
-        else {
-            return self.poll_expiry(context).map(Err);
+        let byte_count = match Pin::new(&mut self.socket).poll_write_vectored(context, buffers)? {
+            Poll::Ready(byte_count) => byte_count,
+            Poll::Pending => {
+                let error = ready!(self.poll_expiry(context));
+                // The kernel reports a socket as writable only once a third of its buffer is free,
+                // which is over 1 MiB. A write shows what the client has taken below that.
+                rustix::io::writev(&*self.socket, buffers).map_err(|_| error)?
+            }
         };
         if let Some((deadline, _)) = &mut self.deadline {
             deadline.record_progress(byte_count);

@@ -26,7 +26,6 @@ pub use reads::confirm_expiry;
 
 use crate::context::GatewayContext;
 use crate::error::{ApiError, ErrorBody, Reason};
-use crate::metrics::RequestLabels;
 use axum::Router;
 use axum::extract::{MatchedPath, Path, Query, Request, State};
 use axum::http::Method;
@@ -34,7 +33,6 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum_extra::extract::WithRejection;
 use std::sync::Arc;
-use std::time::Instant;
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -111,21 +109,12 @@ pub fn create_router(context: Arc<GatewayContext>) -> Router {
 }
 
 async fn observe_request(State(context): SharedContext, request: Request, next: Next) -> Response {
-    let start = Instant::now();
     let route = request.extensions().get::<MatchedPath>();
     let route = route.map_or("unknown", MatchedPath::as_str).to_owned();
     let is_read = request.method().is_safe();
     let _token = (!is_read).then(|| context.write_requests.token());
-    let write = (!is_read).then(|| context.metrics.observe_write());
+    let observation = context.metrics.observe_request(route, is_read);
     let response = next.run(request).await;
-    if let Some(write) = write {
-        write.record_status(response.status().as_u16());
-    }
-    let labels = RequestLabels {
-        route,
-        access: if is_read { "read" } else { "write" },
-        status: response.status().as_u16(),
-    };
-    context.metrics.record_request(&labels, start.elapsed());
+    observation.record_status(response.status().as_u16());
     response
 }

@@ -106,7 +106,7 @@ pub async fn get_health(State(context): SharedContext) -> Json<HealthBody> {
 )]
 pub async fn get_readiness(State(context): SharedContext) -> Result<&'static str, ApiError> {
     let quorum = context.client.network.thresholds().quorum();
-    let probe = (context.quorum_probe).count_reachable_validators(&context.client);
+    let probe = (context.quorum_probe).count_reachable_validators(&context);
     match context.shutdown.run_until_cancelled(probe).await {
         Some(count) if count >= quorum => Ok("ready\n"),
         Some(count) => Err(Reason::Unavailable.with_message(format!(

@@ -72,7 +72,8 @@ pub struct GatewayArguments {
 
 pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -> Result<()> {
     enable_log_queue()?;
-    let client = options.create_client()?;
+    let mut client = options.create_client()?;
+    client.environment = certda_net::get_aborting_environment();
     let defaults = GatewayLimits::default();
     let mut limits = GatewayLimits {
         max_connections: (arguments.max_connections)

@@ -103,6 +103,17 @@ async fn a_start_a_read_a_blob_and_a_refused_write_take_no_round() {
     assert_ne!(*round_count.lock(), 0);
 }
 
+/// As if the probe were queued behind uploads.
+#[tokio::test]
+async fn a_gateway_stays_ready_while_only_its_connections_for_writes_are_slow() {
+    let network = TestNetwork::start();
+    let client = network.create_filtered_client(|_, _| false);
+    let address = spawn_gateway(client, certda_gateway::GatewayConfig::default()).await;
+    let mut gateway = network.start_gateway("").await;
+    gateway.url = format!("http://{address}");
+    wait_for_status(|| gateway.get("/ready"), 200).await;
+}
+
 #[tokio::test]
 async fn a_gateway_is_ready_only_while_a_quorum_answers() {
     let network = TestNetwork::start();

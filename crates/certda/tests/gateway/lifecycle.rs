@@ -83,8 +83,7 @@ async fn a_write_that_its_client_abandons_counts_as_failed() {
 
 /// The alert `CertdaGatewayFailing` reads this histogram.
 #[tokio::test]
-#[should_panic(expected = "known issue: an abandoned write is in no metric")]
-async fn known_issue_a_write_that_its_client_abandons_is_counted_in_the_metrics() {
+async fn a_write_that_its_client_abandons_is_counted_in_the_metrics() {
     let network = TestNetwork::start();
     let gateway = network.start_gateway(OPTIONS).await;
     drop(begin_blocked_write(&network, &gateway).await);
@@ -98,9 +97,52 @@ async fn known_issue_a_write_that_its_client_abandons_is_counted_in_the_metrics(
         (metrics.lines().filter(is_write_count)).partition(|line| line.contains(r#"status="200""#));
     assert_eq!(successes.len(), 1, "{metrics}");
     assert!(
-        !failures.is_empty(),
-        "known issue: an abandoned write is in no metric"
+        failures
+            .iter()
+            .any(|line| line.ends_with(r#"status="499"} 1"#)),
+        "an abandoned write is in no metric"
     );
+}
+
+#[tokio::test]
+async fn a_forbidden_write_counts_as_failed() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("").await;
+    expect_error(gateway.put("/put", "payload"), 403, "app_not_held").await;
+    let status = expect_json(gateway.get("/v1/status")).await;
+    assert_eq!(status["failed_write_count"], 1);
+}
+
+#[tokio::test]
+async fn an_idle_gateway_logs_the_loss_and_the_return_of_its_quorum() {
+    let network = TestNetwork::start();
+    let log_path = network.get_path("gateway.log");
+    let log = std::fs::File::create(&log_path).unwrap().into();
+    let _gateway = TestGateway::start_with_log(network.create_gateway_command(OPTIONS), log).await;
+    for (command, expected) in [
+        ("kill 0-1", "no quorum of validators answers"),
+        ("start 0-1", "a quorum of validators answers again"),
+    ] {
+        network.run_localnet(command);
+        let has_line = async || {
+            std::fs::read_to_string(&log_path)
+                .unwrap()
+                .contains(expected)
+        };
+        wait_until(expected, has_line).await;
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_ends_when_a_background_task_panics() {
+    let network = TestNetwork::start();
+    let client = network.create_filtered_client(|_, _| panic!("injected panic"));
+    let mut config = certda_gateway::GatewayConfig::default();
+    config.listen.set_port(0);
+    let gateway = certda_gateway::Gateway::bind(client, config).await.unwrap();
+    let task = tokio::spawn(gateway.serve(std::future::pending()));
+    wait_until("the gateway to end", async || task.is_finished()).await;
+    assert!(task.await.unwrap_err().is_panic());
 }
 
 #[tokio::test]
@@ -190,8 +232,7 @@ async fn shutdown_answers_an_upload_that_outlasts_both_timeouts() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a shutdown truncates a download")]
-async fn known_issue_shutdown_finishes_a_download_that_outlasts_both_timeouts() {
+async fn shutdown_finishes_a_download_that_outlasts_both_timeouts() {
     const BLOCK_BYTES: usize = 16 << 20;
     let network = TestNetwork::start_with("--max-blob-size 16MiB");
     let writer = network.start_gateway(OPTIONS).await;
@@ -225,8 +266,34 @@ async fn known_issue_shutdown_finishes_a_download_that_outlasts_both_timeouts() 
     }
     assert!(
         received_bytes > BLOCK_BYTES,
-        "known issue: a shutdown truncates a download after {received_bytes} bytes"
+        "a shutdown truncates a download after {received_bytes} bytes"
     );
+}
+
+/// A range has no bound on its length, so it must not delay the exit.
+#[tokio::test]
+async fn shutdown_ends_a_long_range_with_an_error_frame() {
+    let network = TestNetwork::start_with("--max-blob-size 1MiB --quota 1GiB/s");
+    let writer = network.start_gateway(OPTIONS).await;
+    for sequence in 0..48 {
+        expect_json(writer.put_block(sequence, generate_bytes(MAX_BLOB_BYTES))).await;
+    }
+    let mut gateway = (network.start_gateway("--timeout 5s --client-timeout 5s")).await;
+    let path = format!("/v1/apps/{}/blocks", writer.app_ids[0]);
+    let mut response = gateway.get(&path).send().await.unwrap();
+    gateway.send_signal(Signal::TERM);
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await.unwrap() {
+        body.extend_from_slice(&chunk);
+        if gateway.process.try_wait().unwrap().is_none() {
+            // 2 MiB/s.
+            let byte_count = u32::try_from(chunk.len()).unwrap();
+            tokio::time::sleep(Duration::from_secs(1) * byte_count / (2 << 20)).await;
+        }
+    }
+    let end = String::from_utf8_lossy(&body[body.len().saturating_sub(200)..]);
+    assert!(end.contains("the gateway is shutting down"), "{end}");
+    assert!(gateway.process.wait().unwrap().success());
 }
 
 /// A connected pair whose first socket blocks every write, since nobody reads the second.

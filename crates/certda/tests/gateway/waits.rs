@@ -41,7 +41,6 @@ async fn waits_take_at_most_a_quarter_of_the_connections_and_end_at_a_shutdown()
     let (refused, _, mut waits) = futures::future::select_all([send_wait(), send_wait()]).await;
     assert_eq!(refused.unwrap().status(), 429);
     expect_json(gateway.put_block(0, "block")).await;
-    // Without the early end, the gateway would close this connection after its drain timeout.
     gateway.send_signal(Signal::TERM);
     assert_eq!(waits.remove(0).await.unwrap().status(), 503);
 }
