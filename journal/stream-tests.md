@@ -42,5 +42,4 @@ The test of the checkpoint's bound on locks passed without that bound, because i
 ## Limits that remain
 
 - A state can have two certificates. If `since` lies between their dates, the start depends on which one a validator serves. [Both starts are right](bugs/new-stream-omits-slow-app.md#a-state-with-two-certificates).
-- The first checkpoint comes after 5 s, so a follower whose connections are all shorter repeats ever more.
-- A checkpoint passes a lock that has expired. If that state is certified during a disconnection, a resumed stream of all apps [omits it](bugs/resumed-stream-omits-expired-state.md) without an `expired` event.
+- A [short connection](bugs/split-votes-stop-checkpoint.md) got no checkpoint, and a resumed stream [omitted a state](bugs/resumed-stream-omits-expired-state.md) that was hidden until its expiry. Both have been fixed since.

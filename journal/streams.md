@@ -43,10 +43,21 @@ An event id with a sequence for each app is exact, and is used for chosen apps. 
 A position in one validator's log would not survive that validator, nor show what it omitted. A time less a fixed margin leaves a gap if an app withholds its certificate during an outage.
 
 So each answer has `resolved_until`: the time of the validator's oldest lock above a head, less the vote window. Any q validators include a correct voter of each certificate,
-so the q-th highest value is a time before which every certified state has been reported. That time is the event id. A state with an earlier timestamp has been
-delivered with all its ancestors, so the search for the first state to send is correct although timestamps need not ascend.
-The cost is a repetition of about a minute. A lock that stays at more than f validators holds the id back until it ends or expires, which repeats more and omits nothing.
-One app that splits its votes can do that to every follower of all apps. Ignoring old locks would trade it for a gap.
+so a time that q of them report is one before which every certified state has been reported. That time is the event id. A state with an earlier timestamp has been
+delivered with all its ancestors, so the search for the first state to send is correct although timestamps need not ascend. The cost is a repetition of about a minute.
+
+With that time alone, [one app could hold it back](bugs/split-votes-stop-checkpoint.md) for all. So the same argument is made for each app:
+
+- A validator lists an app whose lock is older than 10 s, or adopted, or that it has suspended, with the earliest and the latest date of those votes. Its `resolved_until` covers the other apps.
+- The subscriber takes the validators whose time is within 30 s of the q-th highest, and the lowest of their times. An app is an exception unless q of them omit it, so liars alone add none.
+- A follower ignores votes that are older than its start. Otherwise each app that ever split its votes would be in the id of every new stream.
+- An app whose states the follower is still reading is an exception too.
+- The id is the time, and an earlier one for each of up to 128 exceptions. With more, the time stops at the first that does not fit. That repeats more and omits nothing.
+
+| An exception holds | Why or why not |
+|---|---|
+| The app's next sequence | Exact, but an app that has not begun needs a time anyway. The first listing omits old heads, so each exception needs quorum reads until its lock ends |
+| **A time** | One kind of start. The listing begins at the earliest one, so a new subscription verifies one head of each app that has written since. Only that app's states are repeated |
 
 The first version used the age that `GetUnresolvedAge` reports. By reading, that covers only a vote's blob, and its state may still be hidden. No test has reproduced the gap.
 
@@ -93,5 +104,5 @@ With `followers DIR --seconds 8`, 300 apps each post 1 KiB a second through one 
 While the apps are idle, a subscription costs one request to each validator every 10 s. With more than 32 apps, it receives the heads of all apps that write.
 All followers of a gateway, reads with `wait` included, share one. A `wait` that ends without a state also asks a quorum, so events are cheaper for many idle followers.
 
-The id of a stream of all apps does not advance past a pending state, so a resumed stream repeats more while any app has one. `since` compares the states' timestamps,
+An app's time in the id of a stream of all apps does not advance past a pending state, so a resumed stream repeats more of an app that has one. `since` compares the states' timestamps,
 which an app with a slow clock sets up to `vote_window` earlier. A comment every 20 s keeps proxies from closing a stream.

@@ -21,5 +21,5 @@ If `since` lies between the dates of two certificates of one state, a stream may
 
 A follower that needs an exact start names a sequence.
 
-**Independent review.** Agreed. The search for the first state allows for timestamps that do not ascend, so premise 2 holds. Premise 3 is only as strong as the checkpoint, which passes a state that stays hidden until it has expired.
-That omission does not depend on the choice between two certificates.
+**Independent review.** Agreed. The search for the first state allows for timestamps that do not ascend, so premise 2 holds. Premise 3 is only as strong as the checkpoint, which then [passed a state](resumed-stream-omits-expired-state.md) that stayed hidden until it had expired.
+That omission did not depend on the choice between two certificates.

@@ -1,17 +1,12 @@
-# A resumed stream of all apps omits a state that was hidden until its expiry
+# A resumed stream of all apps omitted a state that was hidden until its expiry
 
-**Open.** Predicted by an independent test of streams, and then reproduced in the simulation.
+**Found by** an independent test of streams, which predicted it. It was then reproduced in the simulation.
 
-**Symptom.** A dishonest app keeps a certified state pending for a whole retention, and shows the certificate while a follower is disconnected. The resumed stream has neither the state nor an `expired` event.
-The block can no longer be read in any case. A stream of chosen apps and a replay are exact, and the follower sees the missing sequence at the app's next state.
+**Symptom.** A dishonest app kept a certified state pending for a whole retention, and showed the certificate while a follower was disconnected. The resumed stream had neither the state nor an `expired` event.
+An honest app's certificate that is relayed after a long outage had the same path.
 
-**Cause.** An expired lock no longer holds the stream's checkpoint back, and a resumed stream lists only the heads that are dated after its checkpoint.
+**Cause.** An expired lock did not hold the stream's checkpoint back, since it would have stopped it for every app and for good. A resumed stream lists only the heads that are dated after its checkpoint.
 
-| Option, none built | Why not |
-|---|---|
-| An expired lock keeps holding the checkpoint | Locks are kept for ever, even after a revocation. One app with split locks would make every resumed stream repeat the whole retention of all apps, for good |
-| List every expired head at each start | It costs a certificate for each idle app, and reports honest idle apps as expired |
-| Report an expired predecessor with an app's first state | It misses an app that writes no more, and every new stream gets the event for honest apps that were idle |
-| List heads by the time at which they were stored | That time is not on disk, and `HeadChanges` has no field for it. This would be exact, and needs new formats |
+**Fix.** A lock now holds back [only its own app](split-votes-stop-checkpoint.md), so expired ones count too. Listing heads by their time of storage would have needed a new stored format, and still no sequence to start from.
 
-**Test.** `known_issue_a_resumed_stream_omits_a_state_that_was_hidden_until_its_expiry`.
+**Test.** `a_resumed_stream_has_a_state_that_was_hidden_until_its_expiry`.

@@ -22,7 +22,7 @@ pub use epoch_follower::EpochFollower;
 pub use files::*;
 pub use network_cache::NetworkCache;
 pub use reader::*;
-pub use subscription::{AppWatch, StateEvent};
+pub use subscription::{AppWatch, Checkpoint, InvalidCheckpoint, StateEvent};
 pub use writer::*;
 pub use writer_key_files::*;
 

@@ -36,8 +36,32 @@ pub struct HeadChanges {
     pub cursor: FeedCursor,
     pub has_more: bool,
     /// If the validator has voted in a state certificate with an earlier timestamp, this answer or an
-    /// earlier one has that state or a descendant. Zero if `has_more`, or if the validator cannot tell.
+    /// earlier one has that state or a descendant, or its app is in `unresolved_apps`. Zero if the
+    /// query names apps, if `has_more`, or if the validator cannot tell.
     pub resolved_until: Timestamp,
+    /// Omits the apps whose `latest_timestamp` is before the query's `since`.
+    pub unresolved_apps: List<UnresolvedApp>,
+}
+
+/// An app with old votes above its head, which may be in a hidden certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UnresolvedApp {
+    pub app_id: AppId,
+    /// None of those votes has an earlier timestamp.
+    pub resolved_until: Timestamp,
+    /// None has a later one.
+    pub latest_timestamp: Timestamp,
+}
+
+impl UnresolvedApp {
+    /// Those votes can have any timestamp.
+    pub fn from_unknown_votes(app_id: AppId) -> Self {
+        Self {
+            app_id,
+            resolved_until: Timestamp(0),
+            latest_timestamp: Timestamp(u64::MAX),
+        }
+    }
 }
 
 /// Each app's latest change, by position. Positions start at 1.

@@ -2,8 +2,8 @@
 
 use crate::validator::Validator;
 use certda_core::{
-    AppId, ChangeLog, FeedCursor, HeadChanges, HeadQuery, List, MAX_QUERY_APP_COUNT, Refusal,
-    Response, Timestamp,
+    AppId, ChangeLog, FeedCursor, HeadChanges, HeadQuery, List, MAX_LIST_LENGTH,
+    MAX_QUERY_APP_COUNT, Refusal, Response, Timestamp, UnresolvedApp,
 };
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -148,19 +148,35 @@ impl Validator {
         u64::from_le_bytes(std::array::from_fn(|index| self.boot_id.0[index]))
     }
 
+    /// The fields `resolved_until` and `unresolved_apps` of an answer, if this validator can tell them.
+    fn find_resolution(&self, since: Timestamp) -> Option<(Timestamp, Vec<UnresolvedApp>)> {
+        self.can_vote().then_some(())?;
+        let max_count = MAX_LIST_LENGTH + 1;
+        let suspended = self.list_suspended_apps(max_count).into_iter();
+        let (locked, lock_age) = self.completion.list_unresolved_apps(since, max_count)?;
+        let mut apps = suspended
+            .map(UnresolvedApp::from_unknown_votes)
+            .chain(locked);
+        let listed = Vec::from_iter(apps.by_ref().take(MAX_LIST_LENGTH));
+        let time = self.environment.now() - (lock_age + self.network.parameters().vote_window);
+        // The apps ascend by time, so the first omitted one bounds the rest.
+        let time = apps.next().map_or(time, |app| app.resolved_until.min(time));
+        Some((time, listed))
+    }
+
     pub(crate) fn read_head_changes(&self, query: &HeadQuery) -> Response {
         // Sampled first, so that the heads include the certificates that resolved those votes.
-        let vote_age = self.completion.get_oldest_lock_age();
-        let resolved_until = (vote_age
-            .filter(|_| self.can_vote() && self.count_suspended_apps() == 0))
-        .map(|age| self.environment.now() - (age + self.network.parameters().vote_window));
+        let resolution = (query.app_ids.0.is_empty()).then(|| self.find_resolution(query.since));
         let (app_ids, cursor, has_more) = self.select_changes(query);
         let heads = (app_ids.into_iter()).filter_map(|id| self.log.lock_app(id).head.clone());
+        let (resolved_until, unresolved_apps) =
+            (resolution.flatten().filter(|_| !has_more)).unwrap_or_default();
         Response::HeadChanges(Box::new(HeadChanges {
             heads: List(heads.collect()),
             cursor,
             has_more,
-            resolved_until: resolved_until.filter(|_| !has_more).unwrap_or(Timestamp(0)),
+            resolved_until,
+            unresolved_apps: List(unresolved_apps),
         }))
     }
 }

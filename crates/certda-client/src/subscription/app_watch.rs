@@ -8,15 +8,20 @@ use futures::FutureExt;
 use parking_lot::RwLock;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{Notify, OnceCell};
-use tokio::time::sleep;
+use tokio::sync::{Notify, OnceCell, Semaphore};
+use tokio::time::{sleep, timeout};
 
 /// Only states this close to the head are kept and shared.
 const MAX_RECENT_STATE_COUNT: u64 = 512;
 /// A search for the end of the expired states releases its permit after this many.
 const SKIPPED_STATES_PER_PERMIT: u64 = 4096;
+/// An app can withhold a state, so a read keeps a permit that all apps share only this long.
+const MAX_SHARED_PERMIT_DURATION: Duration = Duration::from_millis(200);
+/// One app's concurrent reads of states that are not kept.
+const MAX_HISTORY_READ_COUNT: usize = 4;
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
@@ -25,8 +30,36 @@ pub(super) struct WatchedApp {
     has_new_head: Notify,
     /// Set once a quorum has been asked for the head.
     lookup: OnceCell<()>,
-    /// Held by the read of recent states, whose result the others then find.
-    gap_read: tokio::sync::Mutex<()>,
+    permits: AppPermits,
+}
+
+/// A read holds one of these until it ends. With a single permit, the next read finds its result.
+struct AppPermits {
+    /// For the states between new heads, so that a follower that is behind never delays one that is not.
+    gap: Semaphore,
+    /// For the other recent states.
+    recent: Semaphore,
+    history: Semaphore,
+}
+
+impl Default for AppPermits {
+    fn default() -> Self {
+        Self {
+            gap: Semaphore::new(1),
+            recent: Semaphore::new(1),
+            history: Semaphore::new(MAX_HISTORY_READ_COUNT),
+        }
+    }
+}
+
+/// Starts `read` with one of the shared `permits`. The caller holds a permit of the app.
+async fn run_with_shared_permit<T>(permits: &Semaphore, read: impl Future<Output = T>) -> T {
+    let (permit, mut read) = (permits.acquire().await, pin!(read));
+    if let Ok(result) = timeout(MAX_SHARED_PERMIT_DURATION, &mut read).await {
+        return result;
+    }
+    drop(permit);
+    read.await
 }
 
 #[derive(Default)]
@@ -35,6 +68,8 @@ struct RecentStates {
     certificates: BTreeMap<u64, Verified<Certificate>>,
     /// The head's sequence at the latest sweep.
     swept_sequence: u64,
+    /// That of the first reported head, or of the head at the sweep before the latest.
+    oldest_head_sequence: u64,
     /// The highest locked sequence at the latest lookup.
     locked_sequence: Option<u64>,
 }
@@ -69,6 +104,9 @@ impl WatchedApp {
         let Some(sequence) = sequence.filter(|new| *new >= states.get_end_sequence()) else {
             return false;
         };
+        if states.certificates.is_empty() {
+            states.oldest_head_sequence = sequence;
+        }
         states.certificates.insert(sequence, certificate);
         states.remove_below(sequence.saturating_sub(MAX_RECENT_STATE_COUNT));
         true
@@ -93,6 +131,7 @@ impl WatchedApp {
         let mut states = self.states.write();
         let head_sequence = states.get_end_sequence().saturating_sub(1);
         let previous_sequence = std::mem::replace(&mut states.swept_sequence, head_sequence);
+        states.oldest_head_sequence = states.oldest_head_sequence.max(previous_sequence);
         states.remove_below(previous_sequence);
         !states.certificates.is_empty()
     }
@@ -212,20 +251,23 @@ impl AppWatch {
     async fn fetch_states(self, from: u64, count: u16) -> Result<StateRange, ReadError> {
         let (app, subscription) = (&self.app, &self.subscription);
         let is_recent = app.states.read().is_recent(from);
-        let (_turn, permits) = match is_recent {
-            true => (Some(app.gap_read.lock().await), &subscription.gap_permits),
-            false => (None, &subscription.history_permits),
+        let is_gap = from > app.states.read().oldest_head_sequence;
+        let (app_permits, shared_permits) = match (is_recent, is_gap) {
+            (true, true) => (&app.permits.gap, &subscription.gap_permits),
+            (true, false) => (&app.permits.recent, &subscription.history_permits),
+            (false, _) => (&app.permits.history, &subscription.history_permits),
         };
+        let _permit = app_permits.acquire().await;
         if let Some(range) = app.find_states(from, count) {
             return Ok(range);
         }
-        let _permit = permits.acquire().await;
         let next_known =
             (app.states.read().certificates.range(from..).next()).map(|(next, _)| *next);
         let gap_length = next_known.and_then(|next| u16::try_from(next - from).ok());
         let count = gap_length.map_or(count, |length| length.clamp(1, count.max(1)));
         let read = |attempt| self.reader.read_states(self.app_id, from, count, attempt);
-        let range = retry_read(self.reader.client().timeout, read).await?;
+        let read = async { retry_read(self.reader.client().timeout, read).await };
+        let range = run_with_shared_permit(shared_permits, read).await?;
         if is_recent && let StateRange::Certified(certificates) = &range {
             let mut states = app.states.write();
             // Only `publish_heads` may move the head.
@@ -245,10 +287,12 @@ impl AppWatch {
         let skip_states = async move {
             let (auditor, mut from) = (Auditor::new(watch.reader.clone(), 1), sequences.start);
             while from < sequences.end {
-                let _permit = watch.subscription.history_permits.acquire().await;
+                let _permit = watch.app.permits.history.acquire().await;
                 let now = watch.reader.get_validator_time().await?;
                 let end = (sequences.end).min(from.saturating_add(SKIPPED_STATES_PER_PERMIT));
-                from = match (auditor.read_expired_prefix(watch.app_id, from..end, now)).await {
+                let read = auditor.read_expired_prefix(watch.app_id, from..end, now);
+                let shared_permits = &watch.subscription.history_permits;
+                from = match run_with_shared_permit(shared_permits, read).await {
                     Ok(prefix) => prefix.end_sequence,
                     Err((sequence, _)) if sequence > sequences.start => sequence,
                     Err((_, error)) => return Err(error),

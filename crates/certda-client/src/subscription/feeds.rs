@@ -5,16 +5,19 @@
 //! pause. So the fastest one leads, and about ten others a second check it.
 
 use super::app_watch::RETRY_INTERVAL;
-use super::{Selection, Subscription};
+use super::resolution::Resolution;
+use super::{MAX_READ_COUNT, Selection, Subscription};
 use crate::Reader;
 use certda_core::{
     AcceptedCertificate, AppId, Certificate, EpochAnswers, FeedCursor, HeadChanges, HeadQuery,
-    List, MAX_LIST_LENGTH, Request, Response, Timestamp, ValidatorIndex,
+    List, MAX_LIST_LENGTH, Request, Response, Timestamp, UnresolvedApp, ValidatorIndex,
 };
-use futures::future::{BoxFuture, join};
-use futures::stream::FuturesUnordered;
+use futures::future::{BoxFuture, join, join_all, pending};
+use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -25,22 +28,60 @@ const INVALID_ANSWER_PAUSE: Duration = Duration::from_secs(60);
 /// A correct validator answers within 10 s, with or without news.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
 const PENDING_LOOKUP_INTERVAL: Duration = Duration::from_secs(10);
+/// Merging the validators' resolutions costs as much as all their lists, so it does not follow each answer.
+const RESOLUTION_INTERVAL: Duration = Duration::from_secs(1);
 /// After a pause, the first answer has what the validator verified earlier. Only the second request
 /// expedites its queue, and can overtake a slow leader.
 const ANSWERS_PER_TURN: usize = 2;
 
 /// One validator's feed.
-struct Feed {
+struct Feed<'a> {
     validator: ValidatorIndex,
     cursor: Option<FeedCursor>,
     /// The answers without news since the last pause.
     stale_answer_count: usize,
     /// Heads with an old certificate, which only a quorum can confirm (H5), by their sequence.
     unconfirmed_heads: BTreeMap<AppId, u64>,
+    /// The latest app of `unconfirmed_heads` to be looked up. They take turns, since a lookup can fail for ever.
+    looked_up_id: Option<AppId>,
+    /// It outlasts requests, and ends with the app and sequence that a quorum has answered for.
+    lookup: Option<BoxFuture<'a, Option<(AppId, u64)>>>,
 }
 
-struct Answer {
-    feed: Feed,
+impl<'a> Feed<'a> {
+    /// Returns when at most `max_count` heads are unconfirmed. It may be cancelled.
+    async fn confirm_heads(
+        &mut self,
+        reader: &'a Reader,
+        subscription: &'a Subscription,
+        max_count: usize,
+    ) {
+        while self.unconfirmed_heads.len() > max_count {
+            let lookup = self.lookup.get_or_insert_with(|| {
+                let after = self.looked_up_id.map_or(Bound::Unbounded, Bound::Excluded);
+                let later_heads = self.unconfirmed_heads.range((after, Bound::Unbounded));
+                let next = later_heads.chain(&self.unconfirmed_heads).next();
+                let next = next.map(|(app_id, sequence)| (*app_id, *sequence));
+                self.looked_up_id = next.map(|(app_id, _)| app_id);
+                Box::pin(async move {
+                    let (app_id, sequence) = next?;
+                    let is_known = sequence < subscription.get_end_sequence(app_id);
+                    let is_answered = is_known || look_up_head(reader, subscription, app_id).await;
+                    next.filter(|_| is_answered)
+                })
+            });
+            if let Some((app_id, sequence)) = lookup.await
+                && self.unconfirmed_heads.get(&app_id) == Some(&sequence)
+            {
+                self.unconfirmed_heads.remove(&app_id);
+            }
+            self.lookup = None;
+        }
+    }
+}
+
+struct Answer<'a> {
+    feed: Feed<'a>,
     sent_at: Instant,
     changes: Option<Box<HeadChanges>>,
 }
@@ -51,8 +92,10 @@ struct Feeds<'a> {
     selection: Selection,
     app_ids: Vec<AppId>,
     since: Timestamp,
-    /// Each validator's latest `resolved_until`.
-    resolved_times: EpochAnswers<Timestamp>,
+    /// Each validator's latest one.
+    resolutions: EpochAnswers<Resolution>,
+    /// Whether `resolutions` has a quorum, and has changed since it was published.
+    has_new_resolution: bool,
     random: fastrand::Rng,
 }
 
@@ -68,19 +111,22 @@ pub(super) async fn run_feeds(reader: &Reader, subscription: &Subscription) {
         }
         let has_all_apps = matches!(selection, Selection::All { .. });
         let look_up_named_apps = async {
-            while has_all_apps && let Some(&app_id) = named_ids.first() {
-                if look_up_head(reader, subscription, app_id).await {
-                    named_ids.remove(&app_id);
-                }
+            if has_all_apps {
+                let look_up =
+                    async |app_id| while !look_up_head(reader, subscription, app_id).await {};
+                join_all(named_ids.iter().copied().map(look_up)).await;
+                named_ids.clear();
             }
+        };
+        let look_up_apps = join(look_up_named_apps, async {
             if has_all_apps {
                 look_up_pending_apps(reader, subscription).await;
             }
-        };
+        });
         tokio::select! {
             biased;
             _ = selections.changed() => {}
-            _ = join(follow_selection(reader, subscription, selection), look_up_named_apps) => {}
+            _ = join(follow_selection(reader, subscription, selection), look_up_apps) => {}
         }
     }
 }
@@ -90,9 +136,9 @@ pub(super) async fn run_feeds(reader: &Reader, subscription: &Subscription) {
 async fn look_up_pending_apps(reader: &Reader, subscription: &Subscription) {
     loop {
         sleep(PENDING_LOOKUP_INTERVAL).await;
-        for app_id in subscription.list_pending_apps() {
-            look_up_head(reader, subscription, app_id).await;
-        }
+        let look_up = |app_id| look_up_head(reader, subscription, app_id).map(drop);
+        let app_ids = stream::iter(subscription.list_pending_apps());
+        (app_ids.for_each_concurrent(MAX_READ_COUNT, look_up)).await;
     }
 }
 
@@ -108,7 +154,7 @@ async fn look_up_head(reader: &Reader, subscription: &Subscription, app_id: AppI
 
 async fn follow_selection(reader: &Reader, subscription: &Subscription, selection: Selection) {
     let (app_ids, since) = match &selection {
-        Selection::Apps(app_ids) if app_ids.is_empty() => return std::future::pending().await,
+        Selection::Apps(app_ids) if app_ids.is_empty() => return pending().await,
         Selection::Apps(app_ids) => (Vec::from_iter(app_ids.iter().copied()), Timestamp(0)),
         Selection::All { selected_at, age } => {
             let now = wait_for_validator_time(reader).await;
@@ -124,7 +170,8 @@ async fn follow_selection(reader: &Reader, subscription: &Subscription, selectio
         selection,
         app_ids,
         since,
-        resolved_times: EpochAnswers::new(network),
+        resolutions: EpochAnswers::new(network),
+        has_new_resolution: false,
         random: reader.create_random_generator(),
     };
     let start_feed = |validator| {
@@ -133,15 +180,27 @@ async fn follow_selection(reader: &Reader, subscription: &Subscription, selectio
             cursor: None,
             stale_answer_count: 0,
             unconfirmed_heads: BTreeMap::new(),
+            looked_up_id: None,
+            lookup: None,
         };
         feeds.request_changes(feed, Instant::now())
     };
     let validators = network.thresholds().validator_indexes();
     let mut answers = FuturesUnordered::from_iter(validators.map(start_feed));
-    // One at a time, so that a certificate which many validators report is verified once.
-    while let Some(mut answer) = answers.next().await {
-        let pause = feeds.handle_answer(&mut answer).await;
-        answers.push(feeds.request_changes(answer.feed, answer.sent_at + pause));
+    let mut publish_at = Instant::now();
+    loop {
+        tokio::select! {
+            biased;
+            () = sleep_until(publish_at), if feeds.has_new_resolution => {
+                feeds.publish_resolution();
+                publish_at = Instant::now() + RESOLUTION_INTERVAL;
+            }
+            // One at a time, so that a certificate which many validators report is verified once.
+            Some(mut answer) = answers.next() => {
+                let pause = feeds.handle_answer(&mut answer).await;
+                answers.push(feeds.request_changes(answer.feed, answer.sent_at + pause));
+            }
+        }
     }
 }
 
@@ -155,29 +214,31 @@ pub(super) async fn wait_for_validator_time(reader: &Reader) -> Timestamp {
 }
 
 impl<'a> Feeds<'a> {
-    fn request_changes(&self, mut feed: Feed, send_at: Instant) -> BoxFuture<'a, Answer> {
-        let (reader, subscription) = (self.reader, self.subscription);
+    fn request_changes(&self, mut feed: Feed<'a>, send_at: Instant) -> BoxFuture<'a, Answer<'a>> {
+        let (reader, subscription, validator) = (self.reader, self.subscription, feed.validator);
         let request = Request::WatchHeads(HeadQuery {
             app_ids: List(self.app_ids.clone()),
             cursor: feed.cursor,
             since: self.since,
         });
         async move {
-            for (app_id, sequence) in std::mem::take(&mut feed.unconfirmed_heads) {
-                while sequence >= subscription.get_end_sequence(app_id) {
-                    if look_up_head(reader, subscription, app_id).await {
-                        break;
-                    }
+            (feed.confirm_heads(reader, subscription, MAX_LIST_LENGTH)).await;
+            let send_request = async {
+                if send_at > Instant::now() {
+                    sleep_until(send_at).await;
                 }
-            }
-            if send_at > Instant::now() {
-                sleep_until(send_at).await;
-            }
-            let sent_at = Instant::now();
-            let call = reader.client().call(feed.validator, &request);
-            let changes = match timeout(RESPONSE_TIMEOUT, call).await {
-                Ok(Ok(Response::HeadChanges(changes))) => Some(changes),
-                _ => None,
+                let sent_at = Instant::now();
+                let call = reader.client().call(validator, &request);
+                match timeout(RESPONSE_TIMEOUT, call).await {
+                    Ok(Ok(Response::HeadChanges(changes))) => (sent_at, Some(changes)),
+                    _ => (sent_at, None),
+                }
+            };
+            let confirm_heads = feed.confirm_heads(reader, subscription, 0);
+            let (sent_at, changes) = tokio::select! {
+                biased;
+                result = confirm_heads.then(|()| pending()) => result,
+                result = send_request => result,
             };
             Answer {
                 feed,
@@ -190,7 +251,7 @@ impl<'a> Feeds<'a> {
 
     /// Returns the pause before the next request, which counts from the previous one. So a
     /// validator that has waited for news without any is asked again at once.
-    async fn handle_answer(&mut self, answer: &mut Answer) -> Duration {
+    async fn handle_answer(&mut self, answer: &mut Answer<'a>) -> Duration {
         let feed = &mut answer.feed;
         let Some(changes) = answer.changes.take() else {
             return self.draw_pause();
@@ -200,8 +261,13 @@ impl<'a> Feeds<'a> {
             return answer.sent_at.elapsed() + INVALID_ANSWER_PAUSE;
         };
         feed.cursor = Some(changes.cursor);
-        if feed.unconfirmed_heads.is_empty() {
-            self.record_resolved_time(feed.validator, changes.resolved_until);
+        if self.app_ids.is_empty() && !changes.has_more {
+            let mut apps = changes.unresolved_apps.0;
+            apps.extend(
+                (feed.unconfirmed_heads.keys()).map(|id| UnresolvedApp::from_unknown_votes(*id)),
+            );
+            let resolution = Resolution::from_report(changes.resolved_until, apps);
+            self.record_resolution(feed.validator, resolution);
         }
         let page_count = match changes.has_more {
             true => 1 + self.subscription.heads.borrow().changes.count_apps() / MAX_LIST_LENGTH,
@@ -223,7 +289,7 @@ impl<'a> Feeds<'a> {
     }
 
     /// Returns whether any of `heads` is new, or `None` if a new one is invalid.
-    async fn accept_heads(&self, feed: &mut Feed, mut heads: Vec<Certificate>) -> Option<bool> {
+    async fn accept_heads(&self, feed: &mut Feed<'a>, mut heads: Vec<Certificate>) -> Option<bool> {
         heads.retain(|head| {
             head.subject.state_header().is_some_and(|header| {
                 (self.app_ids.is_empty() || self.app_ids.contains(&header.app_id))
@@ -248,26 +314,23 @@ impl<'a> Feeds<'a> {
         Some(self.subscription.publish_heads(accepted))
     }
 
-    /// Any `q` validators of one epoch include a correct voter of each certificate (H4), so the
-    /// `q`-th highest of their times holds for all certificates.
-    fn record_resolved_time(&mut self, validator: ValidatorIndex, time: Timestamp) {
-        let network = &self.reader.client().network;
-        if self.resolved_times.insert_answer(validator, time).is_err() {
-            self.resolved_times = EpochAnswers::new(network);
-            return;
+    fn record_resolution(&mut self, validator: ValidatorIndex, resolution: Resolution) {
+        if (self.resolutions.insert_answer(validator, resolution)).is_err() {
+            self.resolutions = EpochAnswers::new(&self.reader.client().network);
         }
-        let mut times = Vec::from_iter(self.resolved_times.answers().values().copied());
-        times.sort_unstable();
-        let Some(&time) = times.iter().nth_back(network.thresholds().quorum() - 1) else {
+        self.has_new_resolution = self.resolutions.has_quorum();
+    }
+
+    fn publish_resolution(&mut self) {
+        self.has_new_resolution = false;
+        let Some(resolution) = Resolution::from_answers(&self.resolutions) else {
             return;
         };
         // A validator that restarts lists only the heads from here on.
-        if self.app_ids.is_empty() {
-            self.since = self.since.max(time);
-        }
+        self.since = self.since.max(resolution.get_earliest_time());
         self.subscription.heads.send_if_modified(|heads| {
             if *self.subscription.selection.borrow() == self.selection {
-                heads.resolved_until = heads.resolved_until.max(Some(time));
+                heads.resolution = Some(Arc::new(resolution));
             }
             false
         });

@@ -4,18 +4,23 @@
 //! certificate once. It reports heads only: a follower reads the states between two heads by
 //! sequence, so no validator can cause a gap.
 
+mod all_apps;
 mod app_watch;
+mod checkpoint;
 mod feeds;
+mod resolution;
 mod state_stream;
 mod time_search;
 
 pub use app_watch::AppWatch;
+pub use checkpoint::{Checkpoint, InvalidCheckpoint};
 pub use state_stream::StateEvent;
 
 use crate::{AppView, Reader};
 use app_watch::WatchedApp;
-use certda_core::{AppId, Certificate, ChangeLog, MAX_QUERY_APP_COUNT, Timestamp, Verified};
+use certda_core::{AppId, Certificate, ChangeLog, MAX_QUERY_APP_COUNT, Verified};
 use parking_lot::Mutex;
+use resolution::Resolution;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,7 +31,7 @@ use tokio::time::{Instant, sleep};
 const USE_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 /// A state stays in memory for one to two of these, and a head for as long as its app is selected.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
-/// The concurrent reads of each kind: first lookups, gaps near a head, and older states.
+/// The permits of each kind: for first lookups, gaps between new heads, and older states.
 const MAX_READ_COUNT: usize = 32;
 
 /// Empty while the reader has no follower.
@@ -59,9 +64,9 @@ struct Heads {
     changes: ChangeLog,
     /// Numbers the apps densely, in the order of their first change.
     indexes: BTreeMap<AppId, usize>,
-    /// `changes` covers every state of a selected app that has a certificate with an earlier
-    /// timestamp, unless the selection's `age` excludes it.
-    resolved_until: Option<Timestamp>,
+    /// `changes` covers every state that has a certificate from before its app's time in this, unless
+    /// the selection's `age` excludes it.
+    resolution: Option<Arc<Resolution>>,
 }
 
 impl Reader {
@@ -131,7 +136,7 @@ impl Subscription {
                 if app_ids.len() > MAX_QUERY_APP_COUNT {
                     let (selected_at, age) = (Instant::now(), Duration::ZERO);
                     *selection = Selection::All { selected_at, age };
-                    heads.resolved_until = None;
+                    heads.resolution = None;
                 }
                 is_new
             });
@@ -152,7 +157,7 @@ impl Subscription {
                 // Doubled, so that followers can make the validators repeat their listing only a few times.
                 let (selected_at, age) = (Instant::now(), min_age.saturating_mul(2));
                 *selection = Selection::All { selected_at, age };
-                heads.resolved_until = None;
+                heads.resolution = None;
                 true
             });
             false

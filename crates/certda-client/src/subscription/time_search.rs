@@ -33,7 +33,7 @@ impl Reader {
 
 impl AppWatch {
     /// [`Reader::find_first_sequence`] with the states in memory.
-    pub(super) async fn find_first_sequence(
+    pub async fn find_first_sequence(
         &self,
         since: Timestamp,
         end_sequence: u64,

@@ -599,6 +599,26 @@ async fn a_stream_continues_across_a_change_and_takes_an_old_head_only_from_f_pl
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_old_head_that_no_quorum_confirms_blocks_no_other_app_of_a_stream() {
+    let epochs = Epochs::new(None);
+    let network = &epochs.network;
+    epochs.advance_epochs(2);
+    network.update_validators(0..4, |own| own.suspended_app_ids.push(epochs.app_id));
+    let reader = epochs.create_reader();
+    let mut events = (reader.follow_all_states(Timestamp(0))).flat_map(futures::stream::iter);
+    let mut collect_events = async |seconds| {
+        let events = (events.by_ref()).take_until(sleep(Duration::from_secs(seconds)));
+        events.collect::<Vec<_>>().await
+    };
+    let Some(StateEvent::Checkpoint(checkpoint)) = collect_events(30).await.pop() else {
+        panic!("the stream has no checkpoint");
+    };
+    assert_eq!(checkpoint.get_start_time(epochs.app_id), Timestamp(0));
+    let state = network.append_state(network.add_app().app_id(), BlobId::ZERO);
+    assert!(collect_events(15).await.contains(&StateEvent::State(state)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_change_just_before_the_timeout_leaves_a_pending_head_pending() {
     for remaining_ms in (100..=600).step_by(100) {
         let epochs = Epochs::new(None);

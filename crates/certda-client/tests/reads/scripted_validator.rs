@@ -60,6 +60,8 @@ pub struct ScriptedValidator {
     pub usage: BTreeMap<AppId, AppUsage>,
     pub last_expired: Option<Certificate>,
     pub has_unresolved_vote: bool,
+    pub unresolved_apps: Vec<UnresolvedApp>,
+    pub suspended_app_ids: Vec<AppId>,
     /// It keeps its fragments only for their locks.
     pub has_expired_promises: bool,
     pub apps_per_page: Option<usize>,
@@ -301,7 +303,7 @@ impl ScriptedValidator {
                     certificates: List(BTreeMap::from_iter(states).into_values().collect()),
                     last_expired: self.last_expired.clone(),
                     app_state: self.apps.get(app_id).cloned().unwrap_or_default(),
-                    is_app_state_current: true,
+                    is_app_state_current: !self.suspended_app_ids.contains(app_id),
                     is_history_complete: true,
                 }))
             }
@@ -383,6 +385,7 @@ impl ScriptedValidator {
                         true => Timestamp(0),
                         false => self.time - Parameters::default().vote_window,
                     },
+                    unresolved_apps: List(self.unresolved_apps.clone()),
                 }))
             }
             _ => panic!("a reader sent {request:?}"),

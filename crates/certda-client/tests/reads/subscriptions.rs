@@ -2,9 +2,10 @@
 
 use crate::scripted_network::*;
 use crate::scripted_validator::{Behavior, FAULTS};
-use certda_client::StateEvent;
+use certda_client::{Checkpoint, StateEvent};
 use certda_core::*;
 use certda_net::Environment;
+use futures::future::join_all;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use std::collections::BTreeMap;
@@ -22,7 +23,7 @@ fn flatten_batches(batches: BoxStream<'static, Vec<StateEvent>>) -> Events {
 async fn collect_sequences(
     events: &mut Events,
     duration: Duration,
-) -> (BTreeMap<AppId, Vec<u64>>, Option<Timestamp>) {
+) -> (BTreeMap<AppId, Vec<u64>>, Option<Checkpoint>) {
     let (mut sequences, mut checkpoint) = (BTreeMap::<_, Vec<_>>::new(), None);
     for event in events.take_until(sleep(duration)).collect::<Vec<_>>().await {
         match event {
@@ -154,8 +155,8 @@ async fn a_checkpoint_stays_before_a_withheld_certificate_although_a_liar_advanc
     let hidden = network.certify_subject(Subject::State(header));
     network.update_validators(1..3, |validator| validator.has_unresolved_vote = true);
     let (_, checkpoint) = collect_sequences(&mut events, Duration::from_secs(300)).await;
-    let checkpoint = checkpoint.unwrap_or(hidden.timestamp - Duration::from_secs(60));
-    assert!(checkpoint <= hidden.timestamp);
+    let checkpoint = checkpoint.unwrap_or((hidden.timestamp - Duration::from_secs(60)).into());
+    assert!(checkpoint.get_start_time(hiding_id) <= hidden.timestamp);
     drop(events);
 
     network.update_all(|validator| {
@@ -169,7 +170,7 @@ async fn a_checkpoint_stays_before_a_withheld_certificate_although_a_liar_advanc
         sequences,
         BTreeMap::from([(hiding_id, vec![0]), (app_id, vec![3, 4])])
     );
-    assert!(next_checkpoint > Some(hidden.timestamp));
+    assert!(next_checkpoint.unwrap().get_start_time(hiding_id) > hidden.timestamp);
 }
 
 #[tokio::test(start_paused = true)]
@@ -328,4 +329,124 @@ async fn an_old_pending_state_arrives_although_the_subscription_has_all_apps() {
         let expected = Some(StateEvent::State(hidden));
         assert_eq!(event, Ok(expected), "at {delay_ms} ms");
     }
+}
+
+/// Appends two states, of which no validator serves the first.
+fn hide_ancestor(network: &ScriptedNetwork, app_id: AppId) {
+    let ancestor = network.append_state(app_id, BlobId::ZERO);
+    append_states(network, app_id, 1);
+    network.update_all(|validator| validator.drop_block(&ancestor));
+}
+
+/// The silent validator keeps each attempt open.
+#[tokio::test(start_paused = true)]
+async fn withheld_states_of_100_apps_delay_no_other_app_and_hold_back_only_their_own_checkpoints() {
+    let network = ScriptedNetwork::new(4);
+    let app_ids = Vec::from_iter((0..101).map(|_| network.add_app().app_id()));
+    let (app_id, reader) = (app_ids[100], network.create_reader());
+    let mut streams = [
+        reader.follow_all_states(network.now()),
+        reader.follow_states(app_ids.iter().map(|app_id| (*app_id, 0))),
+    ]
+    .map(flatten_batches);
+    let mut collect_both = async |duration| {
+        join_all((streams.iter_mut()).map(|events| collect_sequences(events, duration))).await
+    };
+    (app_ids.iter()).for_each(|app_id| append_states(&network, *app_id, 1));
+    collect_both(TIMEOUT).await;
+    network.set_behavior(0..1, Behavior::Silent);
+    let (hidden_at, mut last_checkpoint) = (network.now(), None);
+    (app_ids[..100].iter()).for_each(|app_id| hide_ancestor(&network, *app_id));
+    for first in (1..200).step_by(2) {
+        append_states(&network, app_id, 2);
+        for (sequences, checkpoint) in collect_both(Duration::from_secs(1)).await {
+            let expected = BTreeMap::from([(app_id, vec![first, first + 1])]);
+            assert_eq!(sequences, expected);
+            last_checkpoint = checkpoint.or(last_checkpoint);
+        }
+    }
+    let checkpoint = last_checkpoint.unwrap();
+    assert!(checkpoint.get_start_time(app_id) > hidden_at);
+    assert!((app_ids[..100].iter()).all(|app_id| checkpoint.get_start_time(*app_id) <= hidden_at));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_waits_for_an_earlier_state_delays_no_new_state_of_that_app() {
+    let network = ScriptedNetwork::new(4);
+    let (reader, app_id) = (network.create_reader(), network.add_app().app_id());
+    hide_ancestor(&network, app_id);
+    let mut streams = [0, 2].map(|from| flatten_batches(reader.follow_states([(app_id, from)])));
+    for expected in [None, Some(vec![2, 3])] {
+        let collect = |events| collect_sequences(events, Duration::from_secs(1));
+        let (mut sequences, _) = join_all(streams.iter_mut().map(collect)).await.remove(1);
+        assert_eq!(sequences.remove(&app_id), expected);
+        append_states(&network, app_id, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_app_is_an_exception_only_if_more_than_f_validators_have_votes_after_the_start() {
+    let network = ScriptedNetwork::new(4);
+    let since = network.now();
+    let create_report = |index, time| UnresolvedApp {
+        app_id: AppId([index; 32]),
+        resolved_until: time,
+        latest_timestamp: time,
+    };
+    let split = create_report(255, since + TIMEOUT);
+    network.update_validators(0..2, |validator| {
+        let earlier = (0..200).map(|index| create_report(index, since - 10 * TIMEOUT));
+        validator.unresolved_apps = earlier.chain([split]).collect();
+    });
+    network.update_validators(3..4, |liar| {
+        let invented = (50..250).flat_map(|index| [AppId([index; 32]); 2]);
+        liar.unresolved_apps = invented.map(UnresolvedApp::from_unknown_votes).collect();
+    });
+    let mut events = flatten_batches(network.create_reader().follow_all_states(since));
+    let checkpoint = collect_sequences(&mut events, 20 * TIMEOUT)
+        .await
+        .1
+        .unwrap();
+    assert_eq!(
+        checkpoint.get_start_time(split.app_id),
+        split.resolved_until
+    );
+    for index in 0..255 {
+        assert!(checkpoint.get_start_time(AppId([index; 32])) > since + 10 * TIMEOUT);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn connections_of_a_second_advance_the_checkpoint() {
+    let network = ScriptedNetwork::new(4);
+    let since = network.now();
+    sleep(10 * TIMEOUT).await;
+    let mut events = flatten_batches(network.create_reader().follow_all_states(since));
+    let (_, checkpoint) = collect_sequences(&mut events, Duration::from_secs(1)).await;
+    assert!(checkpoint.unwrap().get_start_time(AppId::ZERO) > since + 5 * TIMEOUT);
+}
+
+/// The follower takes one batch a second, so the app always has a next one.
+#[tokio::test(start_paused = true)]
+async fn the_checkpoint_advances_for_an_app_whose_follower_is_always_behind() {
+    let network = ScriptedNetwork::new(4);
+    let (app_id, since) = (network.add_app().app_id(), network.now());
+    let mut batches = network.create_reader().follow_all_states(since);
+    append_states(&network, app_id, 4);
+    let (mut timestamps, mut start_time, mut next_sequence) = (vec![since; 4], since, 0);
+    while timestamps.len() < 200 {
+        for event in batches.next().await.unwrap() {
+            match event {
+                StateEvent::Checkpoint(checkpoint) => {
+                    start_time = checkpoint.get_start_time(app_id)
+                }
+                _ => next_sequence += 1,
+            }
+        }
+        assert!((timestamps[next_sequence..].iter()).all(|time| *time >= start_time));
+        timestamps.extend([network.now(); 2]);
+        append_states(&network, app_id, 2);
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert!(start_time > since + 2 * TIMEOUT);
 }

@@ -4,14 +4,13 @@ use super::schemas::describe_state_certificate;
 use super::{ApiQuery, SharedContext};
 use crate::context::GatewayContext;
 use crate::error::{ApiError, ErrorBody, Reason};
-use crate::read_budget::READ_QUEUE_TIMEOUT;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum_extra::extract::WithRejection;
-use certda_client::{Reader, StateEvent};
+use certda_client::{Checkpoint, Reader, StateEvent};
 use certda_core::{AppId, Timestamp};
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream, StreamExt};
@@ -19,28 +18,31 @@ use serde_json::json;
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 pub const EVENT_STREAM_TYPE: &str = "text/event-stream";
 /// Their URL, and an event id with a sequence for each, fit the 8 KiB lines of a default nginx.
 const MAX_APP_COUNT: usize = 100;
 /// A third of the time after which a default nginx closes a silent response.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
-const RECONNECTION_DELAY_MS: u32 = 1000;
+const RECONNECTION_DELAY: Duration = Duration::from_secs(1);
+const OVERLOAD_RECONNECTION_DELAY: Duration = Duration::from_secs(5);
+/// After this the response begins without an id, before a proxy's or a client's timeout ends it.
+const MAX_START_DELAY: Duration = Duration::from_secs(5);
 
 /// What an event id states: where a new stream continues.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Cursor<Sequence = u64> {
+pub enum Cursor<Sequence = u64, Start = Checkpoint> {
     /// Each app's next sequence, in the order of the query.
     Apps(Vec<(AppId, Sequence)>),
-    AllApps {
-        since_ms: Sequence,
-    },
+    AllApps(Start),
 }
 
 /// `None` stands for the present.
-type RequestedCursor = Cursor<Option<u64>>;
+type RequestedCursor = Cursor<Option<u64>, Option<Checkpoint>>;
 
 fn parse_value<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, ApiError> {
     (text.parse()).map_err(|error| Reason::InvalidRequest.with_message(format!("{name}: {error}")))
@@ -80,9 +82,10 @@ pub fn parse_event_cursor(
     if since_ms.is_some() && !apps.is_empty() {
         return refuse("since applies only without app_id; use app_id=ID:SEQUENCE".to_owned());
     }
+    let mut checkpoint = since_ms.map(|since_ms| Checkpoint::from(Timestamp(since_ms)));
     if let Some(id) = last_event_id.filter(|id| !id.is_empty()) {
         match id.strip_prefix('t') {
-            Some(time) if apps.is_empty() => since_ms = Some(parse_value("Last-Event-ID", time)?),
+            Some(_) if apps.is_empty() => checkpoint = Some(parse_value("Last-Event-ID", id)?),
             None if id.split('.').count() == apps.len() => {
                 for ((_, sequence), text) in apps.iter_mut().zip(id.split('.')) {
                     *sequence = Some(parse_value("Last-Event-ID", text)?);
@@ -92,7 +95,7 @@ pub fn parse_event_cursor(
         }
     }
     Ok(match apps.is_empty() {
-        true => Cursor::AllApps { since_ms },
+        true => Cursor::AllApps(checkpoint),
         false => Cursor::Apps(apps),
     })
 }
@@ -100,7 +103,7 @@ pub fn parse_event_cursor(
 impl Cursor {
     fn write_id(&self, output: &mut Vec<u8>) -> io::Result<()> {
         match self {
-            Self::AllApps { since_ms } => write!(output, "id: t{since_ms}")?,
+            Self::AllApps(checkpoint) => write!(output, "id: {checkpoint}")?,
             Self::Apps(apps) => {
                 for (index, (_, sequence)) in apps.iter().enumerate() {
                     write!(
@@ -122,7 +125,8 @@ impl Cursor {
         }
     }
 
-    /// Appends one message, which ends with the id that follows `event`.
+    /// Appends one message, which ends with the id that follows `event`. An id with exceptions can
+    /// be larger than ten states, so it is written only when it changes.
     fn write_event(
         &mut self,
         context: &GatewayContext,
@@ -151,49 +155,115 @@ impl Cursor {
                 writeln!(output, "event: expired\ndata: {range}")?;
                 self.advance_app(app_id, last_sequence);
             }
-            StateEvent::Checkpoint(Timestamp(since_ms)) => *self = Self::AllApps { since_ms },
+            StateEvent::Checkpoint(ref checkpoint) => {
+                *self = Self::AllApps(checkpoint.clone());
+                return self.write_id(output);
+            }
         }
-        self.write_id(output)
+        match self {
+            Self::AllApps(checkpoint) if checkpoint.has_exceptions() => output.write_all(b"\n"),
+            _ => self.write_id(output),
+        }
     }
 }
 
+type Batches = BoxStream<'static, Vec<StateEvent>>;
+
+/// `opened_at` is when the response began, if that was before this call. The client then expects
+/// every state from that instant on.
 async fn start_events(
     context: &GatewayContext,
-    cursor: RequestedCursor,
-) -> Result<(Cursor, BoxStream<'static, Vec<StateEvent>>), ApiError> {
+    cursor: &RequestedCursor,
+    opened_at: Option<Instant>,
+) -> Result<(Cursor, Batches), ApiError> {
     let reader = &context.reader;
+    let find_start_time = async || {
+        let read_time = async |reader: Reader| reader.get_validator_time().await;
+        let now = context.run_lookup(read_time).await?;
+        let elapsed = opened_at.map_or(Duration::ZERO, |instant| instant.elapsed());
+        // An app dates its next state by its own clock.
+        Ok::<_, ApiError>(now - (elapsed + reader.get_max_backdating()))
+    };
     match cursor {
-        Cursor::AllApps { since_ms } => {
-            let read_time = async |reader: Reader| reader.get_validator_time().await;
-            let since = match since_ms {
-                Some(since_ms) => Timestamp(since_ms),
-                // An app dates its next state by its own clock.
-                None => context.run_lookup(read_time).await? - reader.get_max_backdating(),
+        Cursor::AllApps(checkpoint) => {
+            let checkpoint = match checkpoint {
+                Some(checkpoint) => checkpoint.clone(),
+                None => find_start_time().await?.into(),
             };
-            let cursor = Cursor::AllApps { since_ms: since.0 };
-            Ok((cursor, reader.follow_all_states(since)))
+            let events = reader.follow_all_states(checkpoint.clone());
+            Ok((Cursor::AllApps(checkpoint), events))
         }
         Cursor::Apps(apps) => {
+            let since = match opened_at {
+                Some(_) => Some(find_start_time().await?),
+                None => None,
+            };
             let watches = Vec::from_iter(apps.iter().map(|(app_id, _)| reader.watch_app(*app_id)));
             let starts = apps.iter().zip(&watches);
             let starts = starts.map(|(&(app_id, sequence), watch)| async move {
-                match sequence {
-                    Some(sequence) => Ok((app_id, sequence)),
-                    None => (watch.get_end_sequence().await).map(|end| (app_id, end)),
-                }
+                let sequence = match (sequence, since) {
+                    (Some(sequence), _) => sequence,
+                    (None, None) => watch.get_end_sequence().await?,
+                    (None, Some(since)) => {
+                        let end_sequence = watch.get_end_sequence().await?;
+                        watch.find_first_sequence(since, end_sequence).await?
+                    }
+                };
+                Ok::<_, ApiError>((app_id, sequence))
             });
-            // A lookup has this timeout too, but first waits for those of other apps.
-            let lookup_timeout = context.client.timeout + READ_QUEUE_TIMEOUT;
-            let starts = timeout(lookup_timeout, try_join_all(starts)).await;
-            let starts = starts.map_err(|_| {
-                Reason::Overloaded.with_message(format!(
-                    "the apps' heads were not looked up within {lookup_timeout:?}; retry later"
-                ))
-            })??;
+            let starts = try_join_all(starts).await?;
             let events = reader.follow_states(starts.iter().copied());
             Ok((Cursor::Apps(starts), events))
         }
     }
+}
+
+/// The first id, and then the events of each batch.
+fn format_events(
+    context: Arc<GatewayContext>,
+    (mut cursor, batches): (Cursor, Batches),
+) -> BoxStream<'static, io::Result<Vec<u8>>> {
+    let mut opening = Vec::new();
+    let opening = cursor.write_id(&mut opening).map(|()| opening);
+    let messages = batches.map(move |batch| {
+        let mut output = Vec::with_capacity(1024 * batch.len());
+        for event in &batch {
+            cursor.write_event(&context, event, &mut output)?;
+        }
+        Ok(output)
+    });
+    stream::iter([opening]).chain(messages).boxed()
+}
+
+/// [`format_events`] for a response that begins before a quorum has told where to start.
+fn format_delayed_events(
+    context: Arc<GatewayContext>,
+    cursor: RequestedCursor,
+) -> BoxStream<'static, io::Result<Vec<u8>>> {
+    let opened_at = Instant::now();
+    // In a task, because lookups hold shared permits, and a slow client stops the polling of its body.
+    let start = AbortOnDropHandle::new(tokio::spawn(async move {
+        loop {
+            if let Ok(start) = start_events(&context, &cursor, Some(opened_at)).await {
+                return format_events(context, start);
+            }
+            sleep(RECONNECTION_DELAY).await;
+        }
+    }));
+    let messages = stream::once(start).flat_map(|result| stream::iter(result).flatten());
+    stream::iter([Ok(b"\n".to_vec())]).chain(messages).boxed()
+}
+
+fn create_event_response(body: Body) -> Response {
+    let headers = [
+        (header::CONTENT_TYPE.as_str(), EVENT_STREAM_TYPE),
+        ("x-accel-buffering", "no"),
+    ];
+    (headers, body).into_response()
+}
+
+fn format_retry_field(delay: Duration) -> String {
+    format!("retry: {}\n", delay.as_millis())
 }
 
 /// Streams new states as server-sent events
@@ -212,8 +282,7 @@ async fn start_events(
             description = "Continues a stream of the same URL without a gap, on any gateway. A stream of all apps repeats about a minute of states.")
     ),
     responses(
-        (status = 200, body = String, content_type = "text/event-stream", description = "The stream."),
-        (status = 503, body = ErrorBody, description = "`unavailable`: no quorum reported where to start. Retry later."),
+        (status = 200, body = String, content_type = "text/event-stream", description = "The stream. An outage delays it, also at its start."),
         (status = "default", body = ErrorBody, description = "Refused: see `reason`.")
     )
 )]
@@ -227,36 +296,34 @@ pub async fn stream_events(
     let cursor = parse_event_cursor(&parameters, last_event_id.as_deref())?;
     let permit = context.reserve_follower(match &cursor {
         Cursor::Apps(apps) => apps.len(),
-        Cursor::AllApps { .. } => 1,
-    })?;
-    let (mut cursor, events) = start_events(&context, cursor).await?;
-    let mut opening = format!("retry: {RECONNECTION_DELAY_MS}\n").into_bytes();
-    let opening = cursor.write_id(&mut opening).map(|()| opening);
-
-    let batches = stream::unfold(events, |mut events| async {
-        let batch = timeout(KEEPALIVE_INTERVAL, events.next()).await;
-        Some((batch.unwrap_or(Some(Vec::new()))?, events))
+        Cursor::AllApps(_) => 1,
+    });
+    // An `EventSource` sends this header, and never reconnects after a status other than 200.
+    let is_event_source = (headers.get(header::ACCEPT)).is_some_and(|own| own == EVENT_STREAM_TYPE);
+    let permit = match permit {
+        Err(error) if is_event_source => {
+            let retry = format_retry_field(OVERLOAD_RECONNECTION_DELAY);
+            let body = format!(": {}\n{retry}\n", error.message);
+            let close = [(header::CONNECTION, "close")];
+            return Ok((close, create_event_response(body.into())).into_response());
+        }
+        permit => permit?,
+    };
+    let start_timeout = MAX_START_DELAY.min(context.client.timeout);
+    let messages = match timeout(start_timeout, start_events(&context, &cursor, None)).await {
+        Ok(Ok(start)) => format_events(context.clone(), start),
+        _ => format_delayed_events(context.clone(), cursor),
+    };
+    let messages = stream::unfold((messages, permit), |(mut messages, permit)| async {
+        let message = timeout(KEEPALIVE_INTERVAL, messages.next()).await;
+        let message = message.unwrap_or_else(|_| Some(Ok(b":\n\n".to_vec())))?;
+        Some((message, (messages, permit)))
     });
     // A child has its own lock, which each poll takes.
     let shutdown = context.shutdown.child_token().cancelled_owned();
-    let messages = batches.map(move |batch| {
-        let _held_permit = &permit;
-        let mut output = Vec::with_capacity(1024 * batch.len());
-        for event in &batch {
-            cursor.write_event(&context, event, &mut output)?;
-        }
-        Ok(if batch.is_empty() {
-            b":\n\n".to_vec()
-        } else {
-            output
-        })
-    });
-    let body = stream::iter([opening]).chain(messages.take_until(shutdown));
-    let headers = [
-        (header::CONTENT_TYPE.as_str(), EVENT_STREAM_TYPE),
-        ("x-accel-buffering", "no"),
-    ];
-    Ok((headers, Body::from_stream(body)).into_response())
+    let retry = format_retry_field(RECONNECTION_DELAY).into_bytes();
+    let body = stream::iter([Ok(retry)]).chain(messages.take_until(shutdown));
+    Ok(create_event_response(Body::from_stream(body)))
 }
 
 #[cfg(test)]
@@ -278,7 +345,11 @@ mod tests {
                 (AppId([11; 32]), second),
             ]))
         };
-        let create_all = |since_ms| Some(Cursor::AllApps { since_ms });
+        let create_all = |since_ms: Option<u64>| {
+            Some(Cursor::AllApps(
+                since_ms.map(|since_ms| Timestamp(since_ms).into()),
+            ))
+        };
         for (query, last_event_id, expected) in [
             ("app_id=A&app_id=0xB:7", None, create_apps(None, Some(7))),
             ("app_id=A&app_id=B:7", Some(""), create_apps(None, Some(7))),

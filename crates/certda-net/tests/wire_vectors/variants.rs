@@ -307,6 +307,11 @@ pub fn list_responses() -> Vec<Response> {
             cursor: FEED_CURSOR,
             has_more: false,
             resolved_until: Timestamp(4),
+            unresolved_apps: List(vec![UnresolvedApp {
+                app_id: AppId([7; 32]),
+                resolved_until: Timestamp(2),
+                latest_timestamp: Timestamp(3),
+            }]),
         })),
         Response::ProbeData(vec![0; 3].into()),
     ]

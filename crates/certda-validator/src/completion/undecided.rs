@@ -9,7 +9,8 @@ use crate::repair::FullComparison;
 use crate::tuning::{SCAN_INTERVAL, UNDECIDED_REFRESH_INTERVAL};
 use crate::validator::Validator;
 use certda_core::{
-    BlobId, MAX_UNDECIDED_BLOB_COUNT, Refusal, Request, Response, ValidatorIndex, to_milliseconds,
+    BlobId, MAX_UNDECIDED_BLOB_COUNT, Refusal, Request, Response, Timestamp, UnresolvedApp,
+    ValidatorIndex, to_milliseconds,
 };
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -37,9 +38,17 @@ impl CompletionState {
                 .any(|prefixes| prefixes.binary_search(&prefix).is_ok())
     }
 
-    /// The heads cover every older vote for a state that may be certified. `None` if that is unknown.
-    pub fn get_oldest_lock_age(&self) -> Option<Duration> {
-        Some(self.summary.lock().locks_resolved_until?.elapsed())
+    /// The first `max_count` apps with an old lock that has a vote from `since` on, and the age of the
+    /// oldest recent lock. The heads cover every other vote for a state. `None` before the first scan.
+    pub fn list_unresolved_apps(
+        &self,
+        since: Timestamp,
+        max_count: usize,
+    ) -> Option<(Vec<UnresolvedApp>, Duration)> {
+        let summary = self.summary.lock();
+        let apps = (summary.unresolved_apps.iter()).filter(|app| app.latest_timestamp >= since);
+        let lock_age = summary.locks_resolved_until?.elapsed();
+        Some((apps.take(max_count).copied().collect(), lock_age))
     }
 
     pub fn has_undecided_peer(&self) -> bool {

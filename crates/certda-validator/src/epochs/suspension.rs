@@ -75,6 +75,11 @@ impl Validator {
         self.epochs.suspensions.state.read().0.len()
     }
 
+    pub(crate) fn list_suspended_apps(&self, max_count: usize) -> Vec<AppId> {
+        let (app_ids, _) = &*self.epochs.suspensions.state.read();
+        app_ids.iter().take(max_count).copied().collect()
+    }
+
     /// An app can make a suspension last, so it must not block every later amendment.
     pub(crate) fn is_ready_delayed_by_suspension(&self) -> bool {
         let (app_ids, since) = &*self.epochs.suspensions.state.read();

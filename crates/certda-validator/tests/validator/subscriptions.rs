@@ -29,6 +29,13 @@ async fn watch_heads(
     }
 }
 
+fn may_hide_state(changes: &HeadChanges, app_id: AppId, timestamp: Timestamp) -> bool {
+    changes.resolved_until <= timestamp
+        || changes.unresolved_apps.0.iter().any(|app| {
+            app.app_id == app_id && (app.resolved_until..=app.latest_timestamp).contains(&timestamp)
+        })
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_subscriber_gets_its_apps_state_without_the_batch_delay() {
     let fixture = Fixture::start(Parameters::default()).await;
@@ -61,12 +68,10 @@ async fn a_subscriber_gets_its_apps_state_without_the_batch_delay() {
 
     let (idle, duration) = watch_heads(&session, &app_ids, Some(selected.0.cursor)).await;
     assert_eq!((idle.heads.0.len(), duration.as_secs()), (0, 10));
-    let age = fixture.host.now().duration_since(idle.resolved_until);
+    let (listing, _) = watch_heads(&session, &[], None).await;
+    let age = fixture.host.now().duration_since(listing.resolved_until);
     assert!((30..35).contains(&age.as_secs()), "{age:?}");
-    assert_eq!(
-        watch_heads(&session, &[], None).await.0.heads.0,
-        certificates
-    );
+    assert_eq!(listing.heads.0, certificates);
 }
 
 #[tokio::test(start_paused = true)]
@@ -129,7 +134,8 @@ async fn resolved_until_stays_before_a_lock_whose_blob_is_certified() {
         assert_eq!(call(&app.session, request).await, Response::Done);
         sleep(Duration::from_secs(300)).await;
         let (changes, _) = watch_heads(&session, &[], None).await;
-        let is_resolved = changes.resolved_until > timestamp;
+        assert!(changes.resolved_until > timestamp);
+        let is_resolved = !may_hide_state(&changes, app_id, timestamp);
         assert_eq!(is_resolved, subject.state_header().is_some());
     }
 }
@@ -166,7 +172,8 @@ async fn resolved_until_stays_before_a_hidden_state_whose_completion_is_delayed(
         for node in cluster.nodes.values() {
             let (changes, _) = watch_heads(&node.open_anonymous_session(), &[], None).await;
             assert_eq!(changes.heads.0.len(), usize::from(is_certified));
-            assert_eq!(changes.resolved_until > timestamp, is_certified);
+            let is_resolved = !may_hide_state(&changes, app.key.app_id(), timestamp);
+            assert_eq!(is_resolved, is_certified);
         }
         cluster.set_script(|_, _, _| None);
     }

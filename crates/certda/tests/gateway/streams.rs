@@ -132,6 +132,14 @@ async fn events_continue_without_a_gap_on_another_gateway_and_across_validator_r
     .await;
     let _third = EventStream::open(&first, "", "").await;
     expect_error(first.get("/v1/events"), 429, "overloaded").await;
+    let event_source = first
+        .get("/v1/events")
+        .header("Accept", "text/event-stream");
+    assert!(
+        expect_bytes(event_source)
+            .await
+            .ends_with(b"\nretry: 5000\n\n")
+    );
     expect_error(first.get("/v1/events?app=1"), 400, "invalid_request").await;
 
     let posted = expect_json(writer.put_block(0, "block")).await;
@@ -297,18 +305,26 @@ async fn a_slowly_read_range_continues_at_a_larger_block() {
     join_all([(); 3].map(|()| read_slowly())).await;
 }
 
-/// An `EventSource` never reconnects after a status other than 200.
+/// An `EventSource` never reconnects after a status other than 200. The gateway is paused, so that
+/// it learns where to start only after the first state.
 #[tokio::test]
-#[should_panic(expected = "known issue: an outage closes an EventSource")]
-async fn known_issue_a_stream_that_starts_in_an_outage_gets_status_200() {
+async fn a_stream_that_starts_in_an_outage_gets_status_200_and_every_later_state() {
     let network = TestNetwork::start();
+    let writer = network.start_gateway("--app-dir apps/app-0").await;
     network.run_localnet("kill 0 1");
-    let gateway = (network.start_gateway("--app-dir apps/app-0 --timeout 1s")).await;
-    let response = gateway.get("/v1/events?app_id={app}").send().await;
-    let status = response.unwrap().status();
-    assert!(
-        status != 503,
-        "known issue: an outage closes an EventSource"
-    );
-    assert_eq!(status, 200);
+    let gateway = network.start_gateway("--timeout 1s").await;
+    let mut streams = Vec::new();
+    for query in [&format!("app_id={}", writer.app_ids[0])[..], ""] {
+        let stream = EventStream::open(&gateway, query, "").await;
+        assert_eq!(stream.response.status(), 200);
+        streams.push(stream);
+    }
+    gateway.send_signal(Signal::STOP);
+    network.run_localnet("start");
+    wait_for_status(|| writer.put_block(0, "block"), 200).await;
+    gateway.send_signal(Signal::CONT);
+    expect_json(writer.put_block(1, "block")).await;
+    for stream in &mut streams {
+        assert_eq!(stream.read_sequences(2).await, [0, 1]);
+    }
 }

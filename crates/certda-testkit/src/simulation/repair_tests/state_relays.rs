@@ -181,11 +181,10 @@ async fn a_hidden_header_is_listed_although_only_one_answer_has_its_lock() {
     finish_test(&world);
 }
 
-/// Rival locks keep the state pending until it has expired, and the stream's checkpoint then passes it.
+/// Rival locks keep the state pending until it has expired, and its app shows it between two connections.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a resumed stream omits a state")]
-async fn known_issue_a_resumed_stream_omits_a_state_that_was_hidden_until_its_expiry() {
-    use certda_client::StateEvent;
+async fn a_resumed_stream_has_a_state_that_was_hidden_until_its_expiry() {
+    use certda_client::{Checkpoint, StateEvent};
     use futures::{StreamExt, stream};
     let liars = [5, 6].map(|index| (index, ValidatorBehavior::Silent));
     let world = start_custom_network(7, &liars, RETENTION).await;
@@ -198,8 +197,8 @@ async fn known_issue_a_resumed_stream_omits_a_state_that_was_hidden_until_its_ex
     let hidden = hidden.verify(&world.network).unwrap();
 
     // Returns the last checkpoint, and whether the stream had a state or an expiry.
-    let follow_states = async |since| {
-        let events = create_reader(&world).follow_all_states(since);
+    let follow_states = async |since: Checkpoint| {
+        let events = create_reader(&world).follow_all_states(since.clone());
         let events = (events.flat_map(stream::iter)).take_until(sleep(2 * RETENTION.unwrap()));
         let record_event = async |(checkpoint, has_state), event| match event {
             StateEvent::Checkpoint(time) => (time, has_state),
@@ -207,12 +206,13 @@ async fn known_issue_a_resumed_stream_omits_a_state_that_was_hidden_until_its_ex
         };
         events.fold((since, false), record_event).await
     };
-    let (checkpoint, has_state) = follow_states(started_at).await;
+    let (checkpoint, has_state) = follow_states(started_at.into()).await;
+    assert!(!has_state);
+    // This stream's validators list only the votes that its checkpoint has not passed.
+    let (checkpoint, has_state) = follow_states(checkpoint).await;
     assert!(!has_state);
     create_reader(&world).relay_state(&hidden).await.unwrap();
-    assert!(follow_states(started_at).await.1);
-    assert!(
-        follow_states(checkpoint).await.1,
-        "known issue: a resumed stream omits a state"
-    );
+    assert!(follow_states(started_at.into()).await.1);
+    let (checkpoint, has_state) = follow_states(checkpoint).await;
+    assert!(has_state && !checkpoint.has_exceptions(), "{checkpoint:?}");
 }

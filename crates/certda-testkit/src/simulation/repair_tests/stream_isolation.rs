@@ -1,7 +1,7 @@
 //! What dishonest apps do to an honest app's states in a stream of all apps. `n = 4`.
 
 use super::*;
-use certda_client::StateEvent;
+use certda_client::{Checkpoint, StateEvent};
 use futures::{StreamExt, stream};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -39,47 +39,38 @@ async fn measure_event_delay(app_count: usize) -> Duration {
     max_delay
 }
 
-/// Each such app holds one of the follower's 8 read permits until the validators complete its ancestors.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: hidden ancestors delay another app's events")]
-async fn known_issue_hidden_ancestors_do_not_delay_the_events_of_another_app() {
-    assert!(measure_event_delay(4).await < SECOND);
-    let delay = measure_event_delay(16).await;
-    assert!(
-        delay < SECOND,
-        "known issue: hidden ancestors delay another app's events by {delay:?}"
-    );
+async fn hidden_ancestors_do_not_delay_the_events_of_another_app() {
+    for app_count in [4, 16, 100] {
+        let delay = measure_event_delay(app_count).await;
+        assert!(delay < SECOND, "{delay:?} beside {app_count} apps");
+    }
 }
 
-/// The age of the last checkpoint of a stream that has run for 300 s.
-async fn measure_checkpoint_age(has_split_votes: bool) -> Duration {
-    let world = start_custom_network(4, &[], None).await;
-    let (since, validators) = (world.read_true_time(), world.scenario.list_honest());
-    if has_split_votes {
-        let app = create_app(&world);
-        for voters in validators.chunks(2) {
-            (app.propose_chain(&app.create_chain(None, 1, 1.0), voters)).await;
-        }
-    }
-    let events = create_reader(&world).follow_all_states(since);
+/// The last checkpoint of a stream from `since` that has run for 300 s.
+async fn read_last_checkpoint(world: &Arc<World>, since: Timestamp) -> Checkpoint {
+    let events = create_reader(world).follow_all_states(since);
     let events = (events.flat_map(stream::iter)).take_until(sleep(300 * SECOND));
     let record_event = async |checkpoint, event| match event {
-        StateEvent::Checkpoint(time) => time,
+        StateEvent::Checkpoint(next) => next,
         _ => checkpoint,
     };
-    let checkpoint = events.fold(since, record_event).await;
-    finish_test(&world);
-    world.read_true_time().duration_since(checkpoint)
+    events.fold(since.into(), record_event).await
 }
 
-/// A stream that resumes at that checkpoint repeats every later state of every app.
+/// A stream that resumes at a checkpoint repeats every later state of every app.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: split votes stop the checkpoint")]
-async fn known_issue_split_votes_do_not_stop_the_checkpoint_of_all_apps() {
-    assert!(measure_checkpoint_age(false).await < 120 * SECOND);
-    let age = measure_checkpoint_age(true).await;
-    assert!(
-        age < 120 * SECOND,
-        "known issue: split votes stop the checkpoint, which is {age:?} old"
-    );
+async fn split_votes_do_not_stop_the_checkpoint_of_all_apps() {
+    let world = start_custom_network(4, &[], None).await;
+    let (since, validators) = (world.read_true_time(), world.scenario.list_honest());
+    let app = create_app(&world);
+    for voters in validators.chunks(2) {
+        (app.propose_chain(&app.create_chain(None, 1, 1.0), voters)).await;
+    }
+    let voted_at = world.read_true_time();
+    let checkpoint = read_last_checkpoint(&world, since).await;
+    let age = (world.read_true_time()).duration_since(checkpoint.get_start_time(AppId::ZERO));
+    assert!(age < 120 * SECOND, "the checkpoint is {age:?} old");
+    assert!(checkpoint.get_start_time(app.grant.app_id) <= voted_at);
+    finish_test(&world);
 }

@@ -5,10 +5,13 @@ use crate::completion::is_ahead;
 use crate::tuning::{
     HOLDER_TIMEOUT, MAX_OVERDUE_COUNT, MAX_UNDECIDED_COUNT, UNDECIDED_VOTE_PENALTY,
 };
-use certda_core::{AppId, BlobId, Timestamp};
+use certda_core::{AppId, BlobId, Timestamp, UnresolvedApp};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio::time::Instant;
+
+/// An app with an older lock is listed by itself, so that it does not hold back the streams of the others.
+const MAX_UNLISTED_LOCK_AGE: Duration = Duration::from_secs(10);
 
 /// As of the last scan.
 #[derive(Default)]
@@ -19,8 +22,10 @@ pub(in crate::completion) struct Summary {
     pub resolved_until: Option<Instant>,
     /// So are the votes that can share a certificate with another validator's earlier vote, and no more can follow.
     pub windows_resolved_until: Option<Instant>,
-    /// No binding lock above a head has an earlier vote, whatever became of its blob.
+    /// Outside `unresolved_apps`, no binding lock above a head has an earlier vote, whatever became of its blob.
     pub locks_resolved_until: Option<Instant>,
+    /// Ascending by `resolved_until`. Expired locks count, since a follower must learn of their states too.
+    pub unresolved_apps: Vec<UnresolvedApp>,
     /// Validators that may hold these were silent, or did not deliver, for `HOLDER_TIMEOUT`.
     pub undecided_blobs: BTreeSet<BlobId>,
     pub overdue_count: u64,
@@ -42,7 +47,7 @@ impl Schedule {
     ) {
         let resolution_timeout = self.compute_resolution_timeout();
         (summary.votes_resolved_until, summary.overdue_count) = (self.scanned_at, 0);
-        summary.locks_resolved_until = self.scanned_at;
+        self.summarize_locks(summary, wall_time);
         let mut intents_resolved_until = self.scanned_at;
         let closing_duration = self.compute_closing_duration();
         let find_earliest_opening =
@@ -67,10 +72,6 @@ impl Schedule {
                     *resolved_until = entry.resolved_until.min(*resolved_until);
                     let opening = find_earliest_opening(entry.resolved_until).max(window);
                     earliest_opening = earliest_opening.min(opening);
-                }
-                if matches!(goal, Goal::HeaderBlob(_)) && !entry.vote.is_ancestor {
-                    summary.locks_resolved_until =
-                        summary.locks_resolved_until.min(entry.first_voted_after);
                 }
                 // Only its holders know an ancestor's header, so a peer waits for its state certificate too.
                 if let Goal::HeaderBlob(header) = goal
@@ -107,6 +108,38 @@ impl Schedule {
         }
         summary.resolved_until = summary.votes_resolved_until.min(intents_resolved_until);
         summary.windows_resolved_until = earliest_opening;
+    }
+
+    fn summarize_locks(&self, summary: &mut Summary, wall_time: Timestamp) {
+        let vote_window = self.network.parameters().vote_window;
+        summary.locks_resolved_until = self.scanned_at;
+        summary.unresolved_apps.clear();
+        for (&app_id, entries) in &self.apps {
+            let (mut voted_after, mut latest_timestamp) = (None, Timestamp(0));
+            for (goal, entry) in entries {
+                if matches!(goal, Goal::HeaderBlob(_)) && !entry.vote.is_ancestor {
+                    // An adopted lock may stand for a vote of any time before it was seen.
+                    let instant = entry.first_voted_after.filter(|_| entry.vote.is_own);
+                    voted_after = Some(instant.min(voted_after.unwrap_or(instant)));
+                    let seen_time = wall_time - entry.last_voted_at.elapsed();
+                    latest_timestamp = latest_timestamp.max(entry.voted_at).max(seen_time);
+                }
+            }
+            let Some(voted_after) = voted_after else {
+                continue;
+            };
+            match voted_after.map(|instant| instant.elapsed()) {
+                Some(age) if age <= MAX_UNLISTED_LOCK_AGE => {
+                    summary.locks_resolved_until = summary.locks_resolved_until.min(voted_after);
+                }
+                age => summary.unresolved_apps.push(UnresolvedApp {
+                    app_id,
+                    resolved_until: age.map_or(Timestamp(0), |age| wall_time - (age + vote_window)),
+                    latest_timestamp,
+                }),
+            }
+        }
+        (summary.unresolved_apps).sort_by_key(|app| app.resolved_until);
     }
 
     fn compute_resolution_timeout(&self) -> Duration {
