@@ -16,6 +16,7 @@ use certda_core::{
 };
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 /// One certificate is enough; the second request hides a slow validator.
@@ -47,12 +48,28 @@ impl Reader {
 
     /// The first sequence from `from` whose state is not known to have expired. Its block may have.
     pub async fn skip_expired_states(&self, app_id: AppId, from: u64) -> Result<u64, ReadError> {
-        let read = |attempt| self.read_states(app_id, from, 1, attempt);
-        match retry_read(self.client.timeout, read).await {
-            Ok(StateRange::Expired { last_sequence, .. }) => Ok(last_sequence.saturating_add(1)),
-            Ok(StateRange::Certified(_)) | Err(ReadError::NotFound) => Ok(from),
+        match self.find_or_skip_state(app_id, from).await {
+            Ok(ControlFlow::Continue(next_sequence)) => Ok(next_sequence),
+            Ok(ControlFlow::Break(_)) | Err(ReadError::NotFound) => Ok(from),
             Err(error) => Err(error),
         }
+    }
+
+    /// The state at `sequence`, or else the sequence after the expired states from there. Validators
+    /// delete at different times, so two reads of an expired state can differ in that.
+    #[doc(hidden)]
+    pub async fn find_or_skip_state(
+        &self,
+        app_id: AppId,
+        sequence: u64,
+    ) -> Result<ControlFlow<Verified<Certificate>, u64>, ReadError> {
+        let read = |attempt| self.read_states(app_id, sequence, 1, attempt);
+        Ok(match retry_read(self.client.timeout, read).await? {
+            StateRange::Certified(mut states) => ControlFlow::Break(states.swap_remove(0)),
+            StateRange::Expired { last_sequence, .. } => {
+                ControlFlow::Continue(last_sequence.saturating_add(1))
+            }
+        })
     }
 
     async fn read_state(

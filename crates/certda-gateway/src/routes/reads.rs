@@ -20,6 +20,7 @@ use certda_client::{ReadError, Reader};
 use certda_core::{AppId, Artifact, BlobId, Certificate, Verified};
 use certda_net::ConnectionOwner;
 use serde::Deserialize;
+use std::ops::ControlFlow;
 use std::time::Duration;
 use utoipa::{IntoParams, IntoResponses};
 
@@ -107,28 +108,50 @@ pub(super) async fn find_retained_state(
     wait: Duration,
 ) -> Result<Verified<Certificate>, ApiError> {
     match context.find_state(source, app_id, sequence, wait).await {
-        Err(error) => Err(confirm_expiry(context, app_id, sequence, error).await),
+        Err(error) => find_expired_state(context, app_id, sequence, error).await,
         result => result,
     }
 }
 
 /// A sequence is reported as expired only with a certificate at or above it, since a reader then skips it.
-/// Returns any other `error` unchanged.
+/// The lookup of that certificate may find the state itself. Returns any other `error` unchanged.
+async fn find_expired_state(
+    context: &GatewayContext,
+    app_id: AppId,
+    sequence: u64,
+    error: ApiError,
+) -> Result<Verified<Certificate>, ApiError> {
+    if error.reason != Reason::Expired {
+        return Err(error);
+    }
+    let find = async |reader: Reader| reader.find_or_skip_state(app_id, sequence).await;
+    resolve_expiry(error, context.run_lookup(find).await)
+}
+
+/// The result of a read that failed with `expiry`, given the `lookup` that followed it.
+fn resolve_expiry<State>(
+    expiry: ApiError,
+    lookup: Result<ControlFlow<State, u64>, ApiError>,
+) -> Result<State, ApiError> {
+    match lookup {
+        Ok(ControlFlow::Break(state)) => Ok(state),
+        Ok(ControlFlow::Continue(next_sequence)) => Err(expiry.with_next_sequence(next_sequence)),
+        Err(error) if matches!(error.reason, Reason::Expired | Reason::NotFound) => {
+            Err(create_unfinished_error())
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// [`find_expired_state`] for the `error` that ended a range at `sequence`, which a retry continues.
 pub async fn confirm_expiry(
     context: &GatewayContext,
     app_id: AppId,
     sequence: u64,
     error: ApiError,
 ) -> ApiError {
-    if error.reason != Reason::Expired {
-        return error;
-    }
-    let skip = async |reader: Reader| reader.skip_expired_states(app_id, sequence).await;
-    match context.run_lookup(skip).await {
-        Ok(next_sequence) if next_sequence > sequence => error.with_next_sequence(next_sequence),
-        Err(error) if error.reason != Reason::Expired => error,
-        _ => create_unfinished_error(),
-    }
+    let result = find_expired_state(context, app_id, sequence, error).await;
+    result.err().unwrap_or_else(create_unfinished_error)
 }
 
 /// Tells the reader of the expired block of a certified `sequence` where to continue.
@@ -276,4 +299,13 @@ fn the_longest_wait_ends_well_before_a_default_proxy_timeout() {
     };
     let waits = [10, 60, 61].map(Duration::from_secs);
     assert_eq!(waits.map(get_seconds), [Some(10), Some(50), None]);
+}
+
+#[test]
+fn an_expired_state_is_pending_only_if_no_certificate_reaches_it() {
+    let create_expiry = || Reason::Expired.with_message("expired");
+    let resolve = |lookup| resolve_expiry(create_expiry(), lookup).map_err(|error| error.reason);
+    assert_eq!(resolve(Ok(ControlFlow::Break("state"))), Ok("state"));
+    assert_eq!(resolve(Ok(ControlFlow::Continue(2))), Err(Reason::Expired));
+    assert_eq!(resolve(Err(create_expiry())), Err(Reason::Pending));
 }
