@@ -6,7 +6,9 @@
 
 **Cause.** A batch retried its block for ever, while that app's later batches held the whole shared buffer.
 
-**Fix.** Batches no longer retry. A follower drops its replay at the first timeout, asks for that one block until it arrives, and then reads ahead again.
-The other apps can still wait for one `--timeout` after each such loss.
+**Fix.** Batches no longer retry. A follower drops its replay when a second attempt at its next block has failed, asks for that one block until it arrives, and then reads ahead again.
+The first version waited for the timeout, and so did the other apps. The block is still reported only after a timeout.
+
+**Cost.** After two failed attempts at a block that then arrives, the read-ahead is downloaded again.
 
 **Test.** `follower_reports_a_lost_block_and_leaves_the_buffer_to_other_apps`.

@@ -1,4 +1,4 @@
-//! Restarts a replay that follows an app after a read has timed out.
+//! Restarts a replay that follows an app after a read has failed.
 //!
 //! The failed replay is dropped, which returns its read-ahead to the other apps. The next one reads
 //! a single block, and only the one after it reads ahead again.
@@ -46,6 +46,12 @@ impl Follower {
         let mut items = Vec::new();
         let mut is_unavailable = self.is_unavailable;
         match self.items.next().await {
+            // The block is reported only when a read of it alone has timed out.
+            Some(Ok(ReplayItem::UnavailableSequence(_))) => {
+                if !self.is_single_block {
+                    self.restart_replay(true);
+                }
+            }
             Some(Ok(item)) => {
                 is_unavailable &= !self.record_item(&item);
                 items.push(Ok(item));

@@ -17,7 +17,8 @@ use certda_core::{
 use futures::future::join;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
-use tokio::sync::mpsc;
+use std::sync::Arc;
+use tokio::sync::{Notify, mpsc};
 
 /// Bounds the batches ahead of the consumer when blobs are too small to fill the buffer.
 const MAX_QUEUED_BATCHES: usize = 64;
@@ -138,7 +139,8 @@ impl Auditor {
         }
     }
 
-    /// Ends at the first read that stays unavailable, with `follow` too.
+    /// Ends at the first read that stays unavailable, with `follow` too. With `follow`, it also yields
+    /// [`ReplayItem::UnavailableSequence`] before a block whose first attempts have failed.
     pub(super) fn start_replay(
         &self,
         app_id: AppId,
@@ -147,7 +149,9 @@ impl Auditor {
     ) -> ItemStream {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_BATCHES);
         let cursor = ChainCursor::new(self, app_id, options, reported);
-        let walk = self.clone().walk_chain(cursor, sender.clone());
+        let walk = self
+            .clone()
+            .walk_chain(cursor, options.follow, sender.clone());
         self.spawn_producer(sender, walk);
         // Dropping the items at the first error releases the buffer of the batches after it.
         let items = receive_all(receiver).flatten().boxed();
@@ -178,11 +182,12 @@ impl Auditor {
     async fn walk_chain(
         self,
         mut cursor: ChainCursor,
+        follows: bool,
         sender: mpsc::Sender<ItemStream>,
     ) -> Option<()> {
         let (mut events, mut blob_size) = (Vec::new(), BlobSizeEstimate::default());
         loop {
-            let sending = self.send_events(events, &mut blob_size, &sender);
+            let sending = self.send_events(events, &mut blob_size, follows, &sender);
             let (sent, next_events) = join(sending, cursor.read_events()).await;
             sent?;
             events = match next_events {
@@ -196,6 +201,7 @@ impl Auditor {
         &self,
         events: Vec<ChainEvent>,
         blob_size: &mut BlobSizeEstimate,
+        follows: bool,
         sender: &mpsc::Sender<ItemStream>,
     ) -> Option<()> {
         for event in events {
@@ -206,7 +212,7 @@ impl Auditor {
                 ChainEvent::States(mut states) => {
                     while !states.is_empty() {
                         let slot = sender.reserve().await.ok()?;
-                        slot.send(self.start_batch(&mut states, blob_size).await?);
+                        slot.send(self.start_batch(&mut states, blob_size, follows).await?);
                     }
                 }
             }
@@ -219,6 +225,7 @@ impl Auditor {
         &self,
         states: &mut Vec<Verified<Certificate>>,
         blob_size: &mut BlobSizeEstimate,
+        follows: bool,
     ) -> Option<ItemStream> {
         let blob_bytes = blob_size.wait_for_estimate().await;
         let memory = self.reserve_batch(blob_bytes, states.len()).await?;
@@ -228,6 +235,7 @@ impl Auditor {
             states: states.drain(..memory.blob_count).collect(),
             max_bytes: memory.max_bytes,
             size_reporter: blob_size.create_reporter(),
+            follows,
         };
         let (sender, receiver) = mpsc::channel(1);
         self.spawn_producer(sender.clone(), batch.read_all(sender, permit));
@@ -257,6 +265,7 @@ struct Batch {
     states: Vec<Verified<Certificate>>,
     max_bytes: usize,
     size_reporter: BlobSizeReporter,
+    follows: bool,
 }
 
 impl Batch {
@@ -307,7 +316,7 @@ impl Batch {
                 let item = match decoded {
                     Some(item) => Ok(item),
                     // One at a time, since their sizes are unknown.
-                    None => create_item(&state, self.reader.get_certified_blob(&state).await),
+                    None => create_item(&state, self.read_blob(&state, &sender).await),
                 };
                 let has_failed = item.is_err();
                 sender.send(item).await.ok()?;
@@ -317,6 +326,30 @@ impl Batch {
             }
         }
         Some(())
+    }
+
+    /// Tells a follower of the first failed attempt, so that it returns its read-ahead to other apps.
+    async fn read_blob(
+        &self,
+        state: &Verified<Certificate>,
+        sender: &mpsc::Sender<ReplayResult>,
+    ) -> Result<Bytes, ReadError> {
+        if !self.follows {
+            return self.reader.get_certified_blob(state).await;
+        }
+        let failed_attempt = Arc::new(Notify::new());
+        let reader = self.reader.with_failure_signal(failed_attempt.clone());
+        let report_failure = async {
+            failed_attempt.notified().await;
+            let sequence = state.subject.state_header().map(|header| header.sequence);
+            drop((sender.send(Ok(ReplayItem::UnavailableSequence(sequence)))).await);
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            result = reader.get_certified_blob(state) => result,
+            result = report_failure => result,
+        }
     }
 }
 

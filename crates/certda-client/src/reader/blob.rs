@@ -75,6 +75,7 @@ impl Reader {
             }
             _ => self.read_blob(blob_id, partial, attempt).await,
         };
+        let is_denied = matches!(result, Err(ReadError::NotFound));
         let cause = match result {
             Err(ReadError::NotFound) => {
                 format!("a quorum of validators denies the certified blob {blob_id}")
@@ -91,12 +92,15 @@ impl Reader {
             let states = std::slice::from_mut(&mut latest);
             (self.apply_renewals(header.app_id, header.sequence, states, attempt)).await?;
         }
-        Err(match is_expired(&latest) {
-            true => ReadError::Expired {
-                timestamp: latest.timestamp,
-            },
-            false => ReadError::Unavailable { cause },
-        })
+        if is_expired(&latest) {
+            let timestamp = latest.timestamp;
+            return Err(ReadError::Expired { timestamp });
+        }
+        // The read is repeated after a denial too, since the certificate contradicts it.
+        if let Some(signal) = self.failure_signal.as_ref().filter(|_| is_denied) {
+            signal.notify_one();
+        }
+        Err(ReadError::Unavailable { cause })
     }
 
     async fn read_blob(

@@ -446,14 +446,22 @@ async fn follower_reports_a_lost_block_and_leaves_the_buffer_to_other_apps() {
     let mut items = follow_app(app_id);
     let first_items: Vec<_> = items
         .by_ref()
-        .take_until(sleep(TIMEOUT * 3))
+        .take_until(sleep(Duration::from_secs(1)))
         .collect()
         .await;
-    assert_matches!(first_items[4..], [ReplayItem::UnavailableSequence(Some(4))]);
+    assert_eq!(first_items.len(), 4);
 
     let (_, expected) = network.append_block(other_app_id, 4 << 20);
-    let item = timeout(Duration::from_secs(1), follow_app(other_app_id).next()).await;
-    assert_matches!(item, Ok(Some(ReplayItem::Block { bytes, .. })) if bytes == expected);
+    let read_other_app = async || {
+        let item = timeout(Duration::from_secs(1), follow_app(other_app_id).next()).await;
+        assert_matches!(item, Ok(Some(ReplayItem::Block { bytes, .. })) if bytes == expected);
+    };
+    read_other_app().await;
+    let reports: Vec<_> = (items.by_ref().take_until(sleep(TIMEOUT * 3)))
+        .collect()
+        .await;
+    assert_matches!(reports[..], [ReplayItem::UnavailableSequence(Some(4))]);
+    read_other_app().await;
 
     network.store_encoding(&lost_blob);
     let later_items: Vec<_> = items.take_until(sleep(TIMEOUT)).collect().await;
