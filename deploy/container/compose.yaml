@@ -42,6 +42,7 @@ services:
       - validator-3:7400
     volumes:
       - config:/etc/certda
+      - recovery:/var/lib/certda/recovery
       - validator-0:/var/lib/certda/validator-0
       - validator-1:/var/lib/certda/validator-1
       - validator-2:/var/lib/certda/validator-2
@@ -50,22 +51,22 @@ services:
   validator-0:
     <<: *validator
     command: [validator, --config, /etc/certda/validators/0/validator.toml]
-    volumes: ["config:/etc/certda:ro", "validator-0:/var/lib/certda/validator-0"]
+    volumes: ["config:/etc/certda:ro", "recovery:/var/lib/certda/recovery", "validator-0:/var/lib/certda/validator-0"]
 
   validator-1:
     <<: *validator
     command: [validator, --config, /etc/certda/validators/1/validator.toml]
-    volumes: ["config:/etc/certda:ro", "validator-1:/var/lib/certda/validator-1"]
+    volumes: ["config:/etc/certda:ro", "recovery:/var/lib/certda/recovery", "validator-1:/var/lib/certda/validator-1"]
 
   validator-2:
     <<: *validator
     command: [validator, --config, /etc/certda/validators/2/validator.toml]
-    volumes: ["config:/etc/certda:ro", "validator-2:/var/lib/certda/validator-2"]
+    volumes: ["config:/etc/certda:ro", "recovery:/var/lib/certda/recovery", "validator-2:/var/lib/certda/validator-2"]
 
   validator-3:
     <<: *validator
     command: [validator, --config, /etc/certda/validators/3/validator.toml]
-    volumes: ["config:/etc/certda:ro", "validator-3:/var/lib/certda/validator-3"]
+    volumes: ["config:/etc/certda:ro", "recovery:/var/lib/certda/recovery", "validator-3:/var/lib/certda/validator-3"]
 
   gateway:
     <<: *server
@@ -84,6 +85,7 @@ services:
 
 volumes:
   config:
+  recovery:
   validator-0:
   validator-1:
   validator-2:

@@ -7,11 +7,10 @@
 **Fix.** The marker of a segment directory holds a hash of its own inode and birth time, in bytes that earlier releases ignore. If that differs, or the marker is new, the start schedules the verification of the directory's segments.
 The checkpoint saves that before the marker is replaced.
 
-A copy of the block device, as by `ddrescue`, keeps every identity. Its zeroed sectors are those that the original could not read, so it has no more latent damage than the original had, and the scrub finds it as before.
+A copy of the block device keeps every identity. We had argued that it zeroes only what was unreadable anyway. An independent review refuted that: an interrupted `ddrescue`, or `dd conv=noerror,sync` with large blocks, also zeroes what was readable.
+So the data directory and each segment directory now have a file `device`, with a hash of the serial numbers of the physical devices under it, from sysfs. Another hash, or a damaged file, also schedules the verification.
+A file system without such a device, such as ZFS, btrfs or NFS, gives no evidence.
 
-**Independent review: refuted.** That premise holds only for a finished copy by sectors. An interrupted `ddrescue`, or `dd conv=noerror,sync` with large blocks, also zeroes what was readable.
-The marker could record the serial number of the device, which was not built. A start with `--recover` verifies every segment.
+**Cost.** After a copy, or the replacement of a RAID member, the validator reads that directory once before it is `ready`. It votes meanwhile.
 
-**Cost.** After a copy, the validator reads that directory once before it is `ready`. It votes meanwhile.
-
-**Test.** `a_copied_directory_is_verified_even_across_a_restart`.
+**Tests.** `a_copied_directory_is_verified_even_across_a_restart`, and `a_directory_whose_device_was_copied_is_verified` in `.ci/privileged`.

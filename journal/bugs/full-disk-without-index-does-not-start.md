@@ -10,9 +10,9 @@
 
 **Cost.** By calculation up to 200 MB of memory, while the disk is full.
 
-**Open.** Above a million unsaved entries, about 20 minutes of nominal load, the start still fails. It takes other files that fill both the headroom and the space of the lost index.
-Without a limit, the 59 GB of a 14-day index would end the process instead. Indexing only the oldest segments was considered and not built: such a store has neither
-its apps' states nor most fragments, and would need a restart after each expiry. Deleting before the start would trust one clock (S13).
+**A large index.** Above a million unsaved entries, about 20 minutes of nominal load, the start still failed, since the 59 GB of a 14-day index fit in no memory.
+So an index of 16 MiB or more now has a file `index-reserve` of at least its size on the same disk, which only a rebuild frees. The space that the store keeps free for a merge cannot serve, because other files can take it.
+That costs the index's size once more. A program that keeps writing can also take the freed space, and a disk that was full before the file grew has too small a reserve.
 
 **Tests.** `a_file_system_with_no_free_byte_opens_without_an_index` (in `.ci/privileged`) and `a_full_disk_that_lost_the_index_of_a_long_log_opens` fail without the fix.
-`known_issue_a_full_disk_that_lost_an_index_of_a_million_entries_opens` shows the rest.
+So does `a_full_disk_that_lost_an_index_of_a_million_entries_opens`.

@@ -7,7 +7,7 @@ and both restarts were lock losses.
 
 **Fix.** Each scrub step also hashes an eighth as many bytes of the table files, against the checksums in the manifest. A scan of the keys would not do: it skips filter blocks and cached blocks.
 
-A corrupt index still stops that validator's writes until a restart, which [keeps its locks](corrupt-index-is-lock-loss.md).
+A corrupt index stops that validator's writes until it has restarted itself, which [keeps its locks](corrupt-index-is-lock-loss.md).
 
 **Cost.** An eighth more scrub reads.
 

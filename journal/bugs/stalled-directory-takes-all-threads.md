@@ -15,8 +15,9 @@ A limit on the concurrent reads of each directory was rejected: it needs a share
 **Cost.** A read of a moved segment changes threads three times, and a transfer copies each step once more in memory. A disk that needs over 2 s for every read counts as failed.
 The data directory is not isolated, since the validator cannot work without it.
 
-**Open.** An independent test delayed each read of one directory by 1.5 s, which no timeout catches. With 48 readers of its blocks, 8 reads of the working disk took 1.6 to 10 s, and one failed. No warning appeared.
-Each waiting caller still holds one of the 16 read threads, and a slot of the read scheduler. A fix must queue a request for its directory before it takes either.
-Refusing a slow directory's callers is simpler, but would also cancel the transfers that retire that disk. `known_issue_a_slow_directory_leaves_read_threads_to_other_disks` shows it.
+**A slow directory.** An independent test delayed each read of one directory by 1.5 s, which no timeout catches. With 48 readers of its blocks, 8 reads of the working disk took 1.6 to 10 s, and one failed. No warning appeared.
+Each waiting caller holds one of the 16 read threads. So at most 12 now read records of one directory. Once a read of it has taken over 0.5 s (plus 0.5 s for each MiB), at most 4 do,
+and further ones are refused as overloaded, so that their readers turn to other validators. The directory then has a `problem`. The limit covers only reads of records, so the checks and the transfers that retire that disk continue.
+A queue for each directory, before the read scheduler, would refuse nothing. It was not built, since a request can name blobs of many directories. Four slow directories can still take all threads.
 
-**Tests.** `reads_of_a_stalled_directory_release_their_threads_until_it_fails`, `a_stalled_segment_directory_does_not_block_a_start` and `a_start_waits_for_a_directory_that_is_slower_than_the_read_timeout`.
+**Tests.** `a_slow_directory_leaves_read_threads_to_other_disks`, `reads_of_a_stalled_directory_release_their_threads_until_it_fails`, `a_stalled_segment_directory_does_not_block_a_start` and `a_start_waits_for_a_directory_that_is_slower_than_the_read_timeout`.

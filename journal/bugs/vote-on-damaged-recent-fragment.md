@@ -17,4 +17,7 @@ It now runs on the commit threads. `a_repeated_upload_does_not_wait_for_the_read
 **Cost.** One disk read for each retry or repeat of a stored blob. Without a fragment of that size in the proposal, the app's quota pays for it.
 In an independent test, 299 apps each repeated an empty block a second. On a disk of 125 operations a second 85% of all writes failed, and none before this fix; at 500 none failed.
 
+**Small fragments.** A repeated fragment of up to 1 KiB, such as that of an empty block, is therefore appended again instead of read. It shares the commit's write, and is about as long as
+the certificate that each repeat stores anyway. The app's quota pays for it. `a_repeated_empty_block_needs_no_read_of_a_segment` fails without that.
+
 **Tests.** `a_repeated_upload_replaces_recent_fragments_with_undetected_damage`, `a_proposal_without_a_fragment_gets_no_vote_on_a_damaged_recent_one`.

@@ -10,6 +10,9 @@ pub enum StoreError {
     /// Too many appended bytes are waiting for a commit or a checkpoint.
     #[error("the write backlog is full")]
     BacklogFull,
+    /// A slow segment directory has as many waiting reads as it may. A retry can succeed.
+    #[error("{SlowDirectoryError}")]
+    SlowDirectory,
     /// An operation failed. After a failed write or sync no later append or commit succeeds, and
     /// `StoreStatistics::write_error` says so; reads go on.
     #[error("{0}")]
@@ -20,6 +23,8 @@ impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
         if is_disk_full(&error) {
             Self::DiskFull
+        } else if (error.get_ref()).is_some_and(|cause| cause.is::<SlowDirectoryError>()) {
+            Self::SlowDirectory
         } else {
             Self::Failed(error.to_string())
         }
@@ -80,6 +85,16 @@ impl From<StallError> for io::Error {
             true => Self::new(io::ErrorKind::NotConnected, stall),
             false => Self::new(io::ErrorKind::ResourceBusy, stall),
         }
+    }
+}
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("reads are refused, because the directory is slow or stalled")]
+pub(crate) struct SlowDirectoryError;
+
+impl From<SlowDirectoryError> for io::Error {
+    fn from(error: SlowDirectoryError) -> Self {
+        Self::new(io::ErrorKind::ResourceBusy, error)
     }
 }
 

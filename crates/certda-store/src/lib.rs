@@ -6,6 +6,7 @@
 //! is above the [`Disk`] trait, and runs unchanged on a directory and on a [`MemoryDisk`].
 
 mod commit_marker;
+mod device_file;
 mod directories;
 mod disk;
 mod early_expiry;

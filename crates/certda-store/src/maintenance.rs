@@ -10,6 +10,7 @@ use crate::log::segment::{
     remove_segment, replace_with_tombstone, round_up_to_block, truncate_zero_tail,
 };
 use crate::log::writer::{LogAmount, MAX_BACKLOG_RECORD_COUNT};
+use crate::saved_locks::SavedLocks;
 use crate::space::{SpaceState, limit_preallocation};
 use crate::{Store, StoreError};
 use certda_core::Timestamp;
@@ -51,6 +52,8 @@ pub(crate) struct Maintenance {
     /// Appends wait for this: a replay must not find new groups after a torn one.
     pub has_checkpoint: bool,
     is_rollover_requested: bool,
+    /// Whether the next checkpoint replaces the copy of the locks, before it removes any segment.
+    is_lock_copy_due: bool,
     pub elapsed: Duration,
     /// The last call that left no change for a checkpoint.
     checkpointed_at: Duration,
@@ -76,6 +79,7 @@ impl Maintenance {
             segment: None,
             has_checkpoint: false,
             is_rollover_requested: false,
+            is_lock_copy_due: false,
             elapsed: Duration::ZERO,
             checkpointed_at: Duration::ZERO,
             checkpointed_segment_id: index.loaded_segment_id,
@@ -181,6 +185,7 @@ impl Store {
         // A new anchor invalidates every backup that was taken while the store was open.
         self.mark.lock().is_saved = false;
         self.run_maintenance(|state| {
+            state.is_lock_copy_due = true;
             self.sweep_entries(0)?;
             self.update_index(Index::update_summaries)?;
             self.write_checkpoint(state)
@@ -408,6 +413,11 @@ impl Store {
         result?;
         state.checkpointed_time = self.peek_index(|index| index.progress.clock.get_proven_time());
         state.replayed_segments.clear();
+        if state.is_lock_copy_due {
+            let locks = self.peek_index(|index| SavedLocks::create_copy(index, self.owner));
+            locks.write_copy(&*self.disk)?;
+            state.is_lock_copy_due = false;
+        }
         for segment_id in state.dropped_segments.extract_if(.., |id| is_covered(id)) {
             let was_here = remove_segment(&*self.disk, segment_id)?;
             self.lock_index(
@@ -492,7 +502,7 @@ impl Store {
             }
         });
         self.log.switch_segment(segment);
-        state.is_rollover_requested = false;
+        (state.is_rollover_requested, state.is_lock_copy_due) = (false, true);
         let open = OpenSegment {
             segment_id,
             file,

@@ -195,6 +195,7 @@ impl Store {
         } = location;
         let salt =
             self.peek_index(|index| index.segments.get(&segment_id).map(|segment| segment.salt));
+        let _slot = self.files.acquire_read_slot(segment_id, length)?;
         let file = self.files.open_segment(segment_id)?;
         let (Some(salt), Some(file)) = (salt, file) else {
             return Ok(None);

@@ -1,6 +1,7 @@
 //! Opening a disk: loads the checkpoint, replays the log's tail, and looks for lost locks (S10).
 
 use crate::commit_marker::check_commit_markers;
+use crate::device_file::has_device_changed;
 use crate::directories::SegmentFiles;
 use crate::disk::{BLOCK_BYTES, Disk, DiskFile};
 use crate::envelope::read_version;
@@ -17,6 +18,7 @@ use crate::log::writer::MAX_BACKLOG_RECORD_COUNT;
 use crate::log::{CommittedRecord, FrameCounts, Location, LogCursor, RecordSummary, SegmentId};
 use crate::mark::{Mark, Owner};
 use crate::migration::{convert_record, convert_uncertified_list};
+use crate::reserve_file::free_index_reserve;
 use crate::saved_locks::SavedLocks;
 use crate::synced_count::SyncedCount;
 use crate::unlisted_segments::index_unlisted_segment;
@@ -57,18 +59,21 @@ pub(crate) fn recover_index(
         replay.run_to_end()
     };
     let mut is_checkpoint_intact = false;
+    // The index of another log shows that the validator has run without these segments.
+    let mut is_index_foreign = false;
     let result = if mark.is_index_corrupt {
         Err(report_corrupt_index("a read failed before the restart"))
     } else {
         load_index(disk, schedule).and_then(|mut index| {
-            check_index_origin(&index, disk, owner, mark)?;
+            check_index_origin(&index, disk, owner, mark)
+                .inspect_err(|_| is_index_foreign = true)?;
             is_checkpoint_intact = index.loaded_version >= MIN_UNCONVERTED_VERSION;
             convert_uncertified_list(&mut index, files, &network.codec())?;
             // A restore that leaves the anchor as it is can affect only the last segment.
             index.schedule_verification(index.loaded_segment_id);
             let mut index = replay_log(index, mark)?;
             // The files of a copy may be from different times.
-            if mark.lock_loss.is_some() || mark.has_new_change_time {
+            if mark.lock_loss.is_some() || mark.has_new_change_time || has_device_changed(disk) {
                 index.schedule_verification(0);
             }
             Ok(index)
@@ -83,6 +88,15 @@ pub(crate) fn recover_index(
                     Err(error) if is_corrupt_index(&error) => {}
                     index => SavedLocks::from_index(&index?, owner).write(disk),
                 }
+            }
+            if is_index_foreign {
+                // Durable before the index, its only evidence, is removed.
+                mark.add_lock_loss(&error.to_string());
+                mark.save_lock_loss(disk)?;
+            }
+            free_index_reserve(disk)?;
+            if mark.lock_loss.is_none() {
+                SavedLocks::promote_copy(disk, owner)?;
             }
             let locks = SavedLocks::read(disk, owner)?.filter(|_| mark.lock_loss.is_none());
             disk.remove_index()?;

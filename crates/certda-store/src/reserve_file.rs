@@ -2,6 +2,7 @@
 //!
 //! A program that keeps writing takes whatever is freed. So only the work that ends a full disk's
 //! state, or that a restart needs, frees any, and only half of the file at a time.
+//! A second file keeps the space for a rebuild of a large index, and only that frees it.
 
 use crate::disk::{BLOCK_BYTES, Disk, DiskSpace};
 use crate::error::allow_missing;
@@ -16,6 +17,22 @@ const MAX_RESERVE_BYTES: u64 = 64 << 20;
 /// Between those bounds the reserve grows with the store, since a busy store has larger checkpoints.
 const STORED_BYTES_DIVISOR: u64 = 64;
 const MAX_DISK_SHARE_DIVISOR: u64 = 32;
+const INDEX_RESERVE_FILE: &str = "index-reserve";
+/// A smaller index has so few entries that a rebuild can keep them in memory.
+const MIN_RESERVED_INDEX_BYTES: u64 = 16 << 20;
+/// The index reserve exceeds the index by the reciprocal of this, so that it is extended rarely.
+const INDEX_GROWTH_DIVISOR: u64 = 8;
+
+/// Called before a rebuild of the index of the data directory `disk`.
+pub(crate) fn free_index_reserve(disk: &dyn Disk) -> io::Result<()> {
+    let index_disk = disk.open_index_disk()?;
+    shrink_file(
+        index_disk.as_deref().unwrap_or(disk),
+        INDEX_RESERVE_FILE,
+        |_| 0,
+    )
+    .map(drop)
+}
 
 fn compute_reserve_bytes(disk: &dyn Disk, space: DiskSpace, stored_bytes: u64) -> u64 {
     let bytes = (stored_bytes / STORED_BYTES_DIVISOR).next_power_of_two();
@@ -28,14 +45,22 @@ fn compute_reserve_bytes(disk: &dyn Disk, space: DiskSpace, stored_bytes: u64) -
     )
 }
 
-/// Returns the bytes that it has freed.
 fn halve_reserve(disk: &dyn Disk) -> io::Result<u64> {
-    let Some(file) = allow_missing(disk.open_file(RESERVE_FILE))? else {
+    shrink_file(disk, RESERVE_FILE, |length| length / 2)
+}
+
+/// Returns the bytes that it has freed.
+fn shrink_file(
+    disk: &dyn Disk,
+    name: &str,
+    compute_length: impl Fn(u64) -> u64,
+) -> io::Result<u64> {
+    let Some(file) = allow_missing(disk.open_file(name))? else {
         return Ok(0);
     };
     let length = file.get_length()?;
-    let kept_length = length / 2 / BLOCK_BYTES as u64 * BLOCK_BYTES as u64;
-    if length > 0 {
+    let kept_length = compute_length(length).min(length) / BLOCK_BYTES as u64 * BLOCK_BYTES as u64;
+    if kept_length < length {
         file.set_length(kept_length)?;
         // A journaling file system reuses the blocks only after a commit.
         file.sync_all()?;
@@ -53,8 +78,32 @@ impl Store {
             Some(bytes) => _ = self.freed_reserve_bytes.fetch_add(bytes, Ordering::Relaxed),
             None => self.freed_reserve_bytes.store(0, Ordering::Relaxed),
         }
-        if let Some(disk) = &self.index_disk {
-            self.maintain_reserve(&**disk, Self::compute_index_spare_bytes, is_requested)?;
+        let Some(disk) = &self.index_disk else {
+            return Ok(self.maintain_index_reserve(&*self.disk, Self::compute_spare_bytes)?);
+        };
+        self.maintain_reserve(&**disk, Self::compute_index_spare_bytes, is_requested)?;
+        Ok(self.maintain_index_reserve(&**disk, Self::compute_index_spare_bytes)?)
+    }
+
+    /// Keeps the file between the size of the index and twice that. It takes at most half of the spare bytes.
+    fn maintain_index_reserve(
+        &self,
+        disk: &dyn Disk,
+        compute_spare_bytes: fn(&Self, DiskSpace) -> u64,
+    ) -> io::Result<()> {
+        let index_bytes = Some(self.get_index_bytes())
+            .filter(|bytes| *bytes >= MIN_RESERVED_INDEX_BYTES)
+            .unwrap_or(0);
+        let full_length = round_up_to_block(index_bytes + index_bytes / INDEX_GROWTH_DIVISOR);
+        let file = allow_missing(disk.open_file(INDEX_RESERVE_FILE))?;
+        let length = file.as_ref().map_or(Ok(0), |file| file.get_length())?;
+        if length > 2 * index_bytes {
+            shrink_file(disk, INDEX_RESERVE_FILE, |_| full_length)?;
+        } else if length < index_bytes
+            && compute_spare_bytes(self, disk.get_space()?) >= 2 * (full_length - length)
+        {
+            let file = file.map_or_else(|| disk.create_file(INDEX_RESERVE_FILE), Ok)?;
+            file.allocate_space(full_length)?;
         }
         Ok(())
     }

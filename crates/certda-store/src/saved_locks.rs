@@ -1,19 +1,26 @@
-//! Carries the part of a corrupt index that the segments cannot rebuild into the next index.
+//! Carries the part of a corrupt or lost index that the segments cannot rebuild into the next index.
 //!
 //! That part is always in memory. With it, a rebuild starts from a checkpoint that lists no segment,
-//! and is no lock loss. See journal/bugs/corrupt-index-is-lock-loss.md.
+//! and is no lock loss. Each new segment replaces a copy in `locks`, and a rebuild reads `saved-locks`.
+//! See journal/bugs/corrupt-index-is-lock-loss.md.
 
 use crate::disk::{Changes, Disk, to_usize};
 use crate::envelope::{seal_value, unseal_value};
-use crate::error::allow_missing;
+use crate::error::{allow_missing, is_disk_full, is_transient};
 use crate::index::Index;
 use crate::log::LogCursor;
 use crate::mark::Owner;
+use crate::retention::ExpiryClock;
 use borsh::{BorshDeserialize, BorshSerialize};
+use certda_core::Timestamp;
 use std::io;
 
 const SAVED_LOCKS_FILE: &str = "saved-locks";
-const TEMPORARY_FILE: &str = "saved-locks.tmp";
+const COPY_FILE: &str = "locks";
+
+fn format_temporary_name(name: &str) -> String {
+    format!("{name}.tmp")
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct SavedLocks {
@@ -26,10 +33,42 @@ pub(crate) struct SavedLocks {
 
 impl SavedLocks {
     pub fn from_index(index: &Index, owner: Owner) -> Self {
+        Self::new(index, owner, index.progress.clock, index.progress.horizon)
+    }
+
+    /// It lacks the expiry clock, which may be far ahead of it by the time of a rebuild.
+    pub fn create_copy(index: &Index, owner: Owner) -> Self {
+        Self::new(index, owner, ExpiryClock::default(), Timestamp(0))
+    }
+
+    fn new(index: &Index, owner: Owner, clock: ExpiryClock, horizon: Timestamp) -> Self {
         Self {
             owner,
             cursor: index.progress.cursor,
-            entries: index.encode_lock_entries(),
+            entries: index.encode_lock_entries(clock, horizon),
+        }
+    }
+
+    /// Makes the copy the input of a rebuild, unless that has an intact one.
+    pub fn promote_copy(disk: &dyn Disk, owner: Owner) -> io::Result<()> {
+        if Self::read(disk, owner)?.is_some() {
+            return Ok(());
+        }
+        match allow_missing(disk.rename_file(COPY_FILE, SAVED_LOCKS_FILE)) {
+            Err(error) if is_disk_full(&error) => Ok(()),
+            result => result.and_then(|_| disk.sync_directory()),
+        }
+    }
+
+    /// Without space or a descriptor, it removes the previous copy, which may precede a lock loss.
+    pub fn write_copy(&self, disk: &dyn Disk) -> io::Result<()> {
+        match self.replace_file(disk, COPY_FILE) {
+            Err(error) if is_transient(&error) => {
+                allow_missing(disk.remove_file(&format_temporary_name(COPY_FILE)))?;
+                allow_missing(disk.remove_file(COPY_FILE))?;
+                disk.sync_directory()
+            }
+            result => result,
         }
     }
 
@@ -43,19 +82,20 @@ impl SavedLocks {
         Ok(saved.filter(|saved| saved.owner == owner))
     }
 
-    /// After a failure, the rebuild is a lock loss.
+    /// After a failure, the rebuild uses the copy.
     pub fn write(&self, disk: &dyn Disk) {
-        if let Err(error) = self.replace_file(disk) {
+        if let Err(error) = self.replace_file(disk, SAVED_LOCKS_FILE) {
             tracing::error!(%error, "cannot save the locks of the corrupt index");
-            let _ = disk.remove_file(TEMPORARY_FILE);
+            let _ = disk.remove_file(&format_temporary_name(SAVED_LOCKS_FILE));
         }
     }
 
-    fn replace_file(&self, disk: &dyn Disk) -> io::Result<()> {
-        let mut file = disk.create_file(TEMPORARY_FILE)?;
+    fn replace_file(&self, disk: &dyn Disk, name: &str) -> io::Result<()> {
+        let temporary_name = format_temporary_name(name);
+        let mut file = disk.create_file(&temporary_name)?;
         file.write_blocks(0, &[&seal_value(self)])?;
         file.sync_all()?;
-        disk.rename_file(TEMPORARY_FILE, SAVED_LOCKS_FILE)?;
+        disk.rename_file(&temporary_name, name)?;
         disk.sync_directory()
     }
 

@@ -69,7 +69,7 @@ pub(crate) fn limit_preallocation(preallocation_bytes: u64, space: DiskSpace) ->
 }
 
 impl Store {
-    fn get_index_bytes(&self) -> u64 {
+    pub(crate) fn get_index_bytes(&self) -> u64 {
         self.peek_index(|index| index.tables.base.get_size_bytes())
     }
 

@@ -1,6 +1,7 @@
 //! The store's life cycle and write path. Its other methods are in `reads`, `maintenance`, `relocation` and `scrub`.
 
 use crate::commit_marker::{CommitMarker, create_initial_marker};
+use crate::device_file::record_device;
 use crate::directories::{SegmentFiles, check_marker_absent, remove_temporary_files};
 use crate::epoch_file::EpochFile;
 use crate::error::{is_corrupt_index, make_transient};
@@ -148,7 +149,10 @@ impl Store {
         };
         // Starts a new segment, so that nothing is ever appended after a torn write.
         match store.run_with_reserve(|| store.flush()) {
-            Ok(()) => SavedLocks::remove(&*store.disk)?,
+            Ok(()) => {
+                SavedLocks::remove(&*store.disk)?;
+                record_device(&*store.disk);
+            }
             Err(StoreError::DiskFull) => {}
             Err(error) => return Err(error),
         }
@@ -383,6 +387,12 @@ impl Store {
         }
         self.has_unfinished_fold.store(false, Ordering::SeqCst);
         Ok(())
+    }
+
+    /// Whether the index is corrupt, and the next `open` will rebuild it.
+    pub fn needs_rebuild(&self) -> bool {
+        // A caller that holds the lock is writing the mark.
+        (self.mark.try_lock()).is_some_and(|mark| mark.is_index_corrupt && mark.is_saved)
     }
 
     /// A corrupt index stops writes, and makes the next `open` rebuild it from the locks in memory.

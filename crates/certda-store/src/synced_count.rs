@@ -1,7 +1,7 @@
 //! Tells a torn last write from synced records that were zeroed or cut off.
 //!
-//! After its sync, each commit writes the log's record count to the page cache of a separate file. That
-//! count survives a kill. A power loss can take it back, but never leaves it ahead of the log.
+//! After the log's sync, each commit writes the log's record count to a separate file, and syncs that.
+//! So the count covers every vote that has left, and no power loss leaves it ahead of the log.
 //! See journal/bugs/zeroed-tail-passes-as-torn-write.md.
 
 use crate::disk::{BLOCK_BYTES, Disk, DiskFile};
@@ -38,24 +38,28 @@ pub(crate) struct SyncedCountWriter {
 }
 
 impl SyncedCountWriter {
-    /// Removes a count above the log's `record_count`, once `mark` has recorded that loss.
+    /// Removes a count above the log's `record_count`, once `mark` has recorded that loss. Then allocates
+    /// the file, so that no commit needs a new block or descriptor. `record_count` may include torn records.
     pub fn open(disk: Arc<dyn Disk>, mark: &mut Mark, record_count: u32) -> io::Result<Self> {
         if SyncedCount::read(&*disk)?.exceeds(record_count) {
             mark.save_lock_loss(&*disk)?;
             disk.remove_file(SYNCED_COUNT_FILE)?;
             disk.sync_directory()?;
         }
-        Ok(Self { disk, file: None })
+        let mut writer = Self { disk, file: None };
+        let result = (writer.open_file()).and_then(|file| file.allocate_space(BLOCK_BYTES as u64));
+        allow_transient(result)?;
+        Ok(writer)
     }
 
     /// Called once `record_count` records are durable, and before any vote on them leaves. Without space
     /// or a descriptor it keeps the earlier count, since the commit itself has succeeded.
     pub fn write_count(&mut self, record_count: u32) -> io::Result<()> {
         let bytes = seal_value(&record_count);
-        match (self.open_file()).and_then(|file| file.write_blocks(0, &[&bytes])) {
-            Err(error) if is_transient(&error) => Ok(()),
-            result => result,
-        }
+        allow_transient(self.open_file().and_then(|file| {
+            file.write_blocks(0, &[&bytes])?;
+            file.sync_data()
+        }))
     }
 
     fn open_file(&mut self) -> io::Result<&mut Box<dyn DiskFile>> {
@@ -64,10 +68,17 @@ impl SyncedCountWriter {
             None => {
                 let file = allow_missing(self.disk.open_file(SYNCED_COUNT_FILE))?;
                 let file = file.map_or_else(|| self.disk.create_file(SYNCED_COUNT_FILE), Ok)?;
-                file.enable_page_cache()?;
+                self.disk.sync_directory()?;
                 file
             }
         };
         Ok(self.file.insert(file))
+    }
+}
+
+fn allow_transient(result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(error) if is_transient(&error) => Ok(()),
+        result => result,
     }
 }

@@ -29,6 +29,7 @@ use tokio::time::timeout;
 
 /// How long a key without a seat is looked up in the peers' amendments, if a validator has used the directory.
 const SEAT_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+const INDEX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// Above what nominal load needs, because a release costs page faults afterwards.
 const MAX_UNRELEASED_BYTES: u64 = 96 << 20;
@@ -72,7 +73,7 @@ fn open_disk(config: &ValidatorConfig) -> Result<Arc<dyn Disk>, StartError> {
     )?)
 }
 
-/// Serves until SIGTERM or SIGINT. `recover` states that the disk may be stale.
+/// Serves until SIGTERM, SIGINT or [`StartError::CorruptIndex`]. `recover` states that the disk may be stale.
 pub fn run_validator(config: &ValidatorConfig, recover: bool) -> Result<(), StartError> {
     run_wrapped_validator(config, recover, |validator| validator)
 }
@@ -146,9 +147,11 @@ pub fn run_wrapped_validator(
         tokio::spawn(run_reloads(hangup, config.path.clone(), validator.clone()));
         tokio::spawn(run_memory_release(validator.environment.clone()));
         tracing::info!(%index, %address, network_id = %validator.network.id(), "listening");
+        let (signalled, mut result) = (shutdown.clone(), Ok(()));
         let shutdown = async {
             tokio::select! {
                 () = shutdown => {}
+                () = wait_for_corrupt_index(&validator.store) => result = Err(StartError::CorruptIndex),
                 () = validator.wait_for_retirement() => {
                     tracing::warn!("an amendment has given this validator's seat to another key; stopping");
                 }
@@ -160,8 +163,14 @@ pub fn run_wrapped_validator(
         if let Err(refusal) = validator.flush().await {
             tracing::warn!(%refusal, "final checkpoint failed; the next start replays the log");
         }
-        Ok(())
+        signalled.now_or_never().map_or(result, Ok)
     })
+}
+
+async fn wait_for_corrupt_index(store: &Store) {
+    while !store.needs_rebuild() {
+        tokio::time::sleep(INDEX_CHECK_INTERVAL).await;
+    }
 }
 
 /// Runs [`Validator::force_recovery`] on a stopped validator, without listening.

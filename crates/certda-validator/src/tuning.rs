@@ -6,6 +6,8 @@ use std::time::Duration;
 
 /// Larger fragments are hashed off the async threads.
 pub const MAX_INLINE_FRAGMENT_BYTES: usize = 256 << 10;
+/// A repeated fragment up to this length is appended again, which costs less than a read of the stored copy.
+pub const MAX_REWRITTEN_FRAGMENT_BYTES: usize = 1 << 10;
 /// How long a proposal waits for its predecessor's proposal or certificate.
 pub const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a proposal keeps its frame's memory while its app's earlier ones are decided.

@@ -7,7 +7,9 @@
 use crate::admission::{AppAccount, ConnectionAccount, UploadCost, UploadKind};
 use crate::answers::AnswerKind;
 use crate::promises::Promise;
-use crate::tuning::{MAX_INLINE_FRAGMENT_BYTES, PROPOSAL_QUEUE_TIMEOUT};
+use crate::tuning::{
+    MAX_INLINE_FRAGMENT_BYTES, MAX_REWRITTEN_FRAGMENT_BYTES, PROPOSAL_QUEUE_TIMEOUT,
+};
 use crate::validator::Validator;
 use crate::voting::{Decision, StartedWrite, VerifiedRequest};
 use certda_core::{
@@ -207,15 +209,23 @@ impl Validator {
         let (blob_id, window) = (upload.subject.stored_blob_id(), self.check_window(&upload));
         let recent = self.store.get_recent_fragment(blob_id);
         let unchecked = recent.filter(|stored| self.needs_fragment_check(&upload, stored));
-        let is_charged =
-            !upload.is_blob_paid && unchecked.is_some_and(|stored| upload.has_fragment_of(&stored));
-        let fragment = upload.fragment.take();
+        let is_repeated = unchecked.is_some_and(|stored| upload.has_fragment_of(&stored));
+        let is_charged = !upload.is_blob_paid && is_repeated;
+        let mut fragment = upload.fragment.take();
         let fragment_bytes = fragment.as_ref().map_or(0, |own| own.data.len());
         let checked = self.check_upload(account, upload, window, fragment_bytes)?;
+        let promised = checked.window.promised;
+        if is_repeated
+            && let Some(own) =
+                fragment.take_if(|own| own.data.len() <= MAX_REWRITTEN_FRAGMENT_BYTES)
+        {
+            let promise =
+                Promise::from_fragment(self.verify_small_fragment(blob_id, own)?, promised);
+            return self.decide_upload(account, checked, promise);
+        }
         if let Some(stored) = unchecked {
             (self.verify_recent_fragment(account, blob_id, stored, is_charged)).await?;
         }
-        let promised = checked.window.promised;
         let promise = (self.create_unchecked_promise(&checked.subject, promised, fragment)).await?;
         self.decide_upload(account, checked, promise)
     }
@@ -314,7 +324,7 @@ impl Validator {
         if promise.is_renewal {
             self.charge_renewal(account, &promise, app_check.is_ok());
         } else if upload.is_blob_paid && promise.get_stored_size() > 0 {
-            // The stored fragment has become unusable since the admission.
+            // The stored fragment is small and written again, or has become unusable since the admission.
             account.charge_bytes(promise.get_stored_size());
         }
         app_check?;

@@ -48,6 +48,9 @@ pub enum StartError {
     StoredAmendment(#[from] AmendmentError),
     #[error("data directory: {0}")]
     Store(#[from] StoreError),
+    /// The validator has stopped, and should be started again without `recover`.
+    #[error("the index is corrupt, and the next start rebuilds it")]
+    CorruptIndex,
     #[error("segment directory: {0}")]
     SegmentDirectory(StoreError),
     #[error("address {address} in the network file has no port; set `listen`")]
@@ -110,7 +113,7 @@ pub struct Validator {
 pub(crate) fn to_refusal(error: StoreError) -> Refusal {
     match error {
         StoreError::DiskFull => Refusal::DiskFull,
-        StoreError::BacklogFull => Refusal::Overloaded,
+        StoreError::BacklogFull | StoreError::SlowDirectory => Refusal::Overloaded,
         error => Refusal::StorageFailed {
             cause: error.to_string(),
         },

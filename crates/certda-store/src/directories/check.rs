@@ -3,6 +3,7 @@
 use super::marker::{LogStamp, write_marker};
 use super::transfer::{Worker, compute_directory_spare_bytes};
 use super::{Placement, format_moved_name, list_moved_files};
+use crate::device_file::record_device;
 use crate::disk::Disk;
 use crate::error::{allow_missing, is_absent, is_stall, is_transient, report_absent_directory};
 use crate::index::Index;
@@ -95,6 +96,7 @@ impl Store {
         });
         let mut write_result = match self.get_log_stamp() {
             Some(current) if stamp != Some(current) => {
+                record_device(&*disk);
                 write_marker(&*disk, self.owner, Some(current))
             }
             _ => Ok(()),
@@ -114,7 +116,9 @@ impl Store {
         if std::mem::take(&mut statistics.has_failed) {
             tracing::info!(directory = statistics.name, "segment directory is back");
         }
-        statistics.problem = write_problem.or_else(|| worker.get_problem());
+        statistics.problem = write_problem
+            .or_else(|| worker.get_problem())
+            .or(directory.read_slots.take_problem());
         (statistics.segment_count, statistics.stored_bytes) = (segment_count, stored_bytes);
         statistics.set_space(space, compute_directory_spare_bytes(space));
         Ok(())

@@ -10,11 +10,13 @@
 
 mod check;
 mod marker;
+mod read_slots;
 mod transfer;
 
 pub(crate) use marker::{LogStamp, check_marker_absent, is_directory_readable};
 pub(crate) use transfer::remove_temporary_files;
 
+use crate::device_file::has_device_changed;
 use crate::disk::{Disk, DiskFile, SegmentDirectory};
 use crate::error::{
     allow_missing, is_absent, is_read_only, is_transient, make_transient, repeat_after_error,
@@ -26,6 +28,7 @@ use crate::mark::{Mark, Owner};
 use crate::{DirectoryStatistics, Store};
 use marker::{is_directory_copied, read_marker};
 use parking_lot::{Mutex, RwLock};
+use read_slots::{ReadSlot, ReadSlots};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, sync::Arc};
 use transfer::Worker;
@@ -60,6 +63,7 @@ struct Directory {
     /// Held during a check or a step of a transfer, so that no check sees a half-finished one.
     worker: Mutex<Worker>,
     statistics: Mutex<DirectoryStatistics>,
+    read_slots: ReadSlots,
 }
 
 impl Directory {
@@ -105,6 +109,7 @@ impl SegmentFiles {
                 disk: Mutex::default(),
                 initial_stamp: None,
                 worker: Mutex::default(),
+                read_slots: ReadSlots::default(),
             };
             if let Ok((disk, stamp)) = repeat_after_error(|| directory.open_disk(owner)) {
                 (*directory.disk.get_mut(), directory.initial_stamp) = (Some(disk), stamp);
@@ -142,7 +147,9 @@ impl SegmentFiles {
             let disk = directory.disk.lock().clone();
             // A copy may have dropped or zeroed bytes. One without its marker has no stamp.
             let needs_verification = directory.initial_stamp.is_none()
-                || (disk.as_deref()).is_some_and(|disk| is_directory_copied(disk).unwrap_or(true));
+                || (disk.as_deref()).is_some_and(|disk| {
+                    is_directory_copied(disk).unwrap_or(true) || has_device_changed(disk)
+                });
             let files = disk.and_then(|disk| repeat_after_error(|| list_moved_files(&*disk)).ok());
             for (segment_id, salt) in files.unwrap_or_default() {
                 let is_current = match index.segments.get(&segment_id) {
@@ -191,6 +198,19 @@ impl SegmentFiles {
     pub fn find_disk(&self, segment_id: SegmentId) -> Option<Arc<dyn Disk>> {
         let directory = &self.directories[self.get_placement(segment_id)?.directory_index];
         directory.disk.lock().clone()
+    }
+
+    /// Held during the read of a record of `byte_count` bytes. The data directory has no limit.
+    pub fn acquire_read_slot(
+        &self,
+        segment_id: SegmentId,
+        byte_count: u32,
+    ) -> io::Result<Option<ReadSlot<'_>>> {
+        let Some(placement) = self.get_placement(segment_id) else {
+            return Ok(None);
+        };
+        let slots = &self.directories[placement.directory_index].read_slots;
+        Ok(Some(slots.acquire_slot(byte_count)?))
     }
 
     /// `None` if the file is missing, or if its segment directory works and cannot open it.

@@ -1,6 +1,7 @@
 //! A directory of the real file system.
 
 use super::deferred_index::DeferredIndex;
+use super::device_id::read_device_id;
 use super::identity::RESERVED_BYTES;
 use super::lsm_index::{LsmIndex, is_tree_entry};
 use super::{
@@ -312,6 +313,10 @@ impl Disk for DirectoryDisk {
         }
     }
 
+    fn get_device_id(&self) -> Option<u64> {
+        read_device_id(rustix::fs::fstat(&self.directory).ok()?.st_dev)
+    }
+
     fn list_segment_directories(&self) -> Vec<SegmentDirectory> {
         self.segment_directories.clone()
     }
@@ -391,11 +396,6 @@ impl DiskFile for DirectFile {
             }
         }
         Ok(())
-    }
-
-    fn enable_page_cache(&self) -> io::Result<()> {
-        rustix::fs::fcntl_setfl(&self.file, rustix::fs::OFlags::empty())
-            .map_err(|error| describe_error("configure", &self.path)(error.into()))
     }
 
     fn allocate_space(&self, length: u64) -> io::Result<()> {

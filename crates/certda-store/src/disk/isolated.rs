@@ -122,6 +122,11 @@ impl Disk for Isolated<dyn Disk> {
         Err(io::ErrorKind::Unsupported.into())
     }
 
+    fn get_device_id(&self) -> Option<u64> {
+        self.run_operation(LOOKUP, |disk| Ok(disk.get_device_id()))
+            .ok()?
+    }
+
     fn shorten_read_timeout(&self) {
         self.threads.shorten_read_timeout();
     }

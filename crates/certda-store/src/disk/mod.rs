@@ -2,6 +2,7 @@
 
 mod compaction;
 mod deferred_index;
+mod device_id;
 mod directory;
 mod identity;
 mod isolated;
@@ -72,6 +73,10 @@ pub trait Disk: Send + Sync + 'static {
     fn open_index_disk(&self) -> io::Result<Option<Arc<dyn Disk>>> {
         Ok(None)
     }
+    /// A hash of the serial numbers of its physical devices, if they have any.
+    fn get_device_id(&self) -> Option<u64> {
+        None
+    }
     /// Those that extend this data directory.
     fn list_segment_directories(&self) -> Vec<SegmentDirectory> {
         Vec::new()
@@ -90,10 +95,6 @@ pub trait DiskFile: Send + Sync {
     /// Writes the concatenation of `parts`, and zeros up to the next multiple of 4,096 bytes.
     /// `offset` is such a multiple.
     fn write_blocks(&mut self, offset: u64, parts: &[&[u8]]) -> io::Result<()>;
-    /// Later writes return without waiting for the disk.
-    fn enable_page_cache(&self) -> io::Result<()> {
-        Ok(())
-    }
     /// Extends the file with zeros to at least `length`, if the file system can reserve space.
     fn allocate_space(&self, length: u64) -> io::Result<()>;
     fn set_length(&self, length: u64) -> io::Result<()>;

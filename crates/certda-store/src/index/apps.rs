@@ -3,7 +3,8 @@
 use super::{Index, Progress, keys, unseal_entry, version_1};
 use crate::disk::Changes;
 use crate::envelope::{read_version, seal_value, unseal_value};
-use certda_core::{AppId, AppState, Intents, encode};
+use crate::retention::ExpiryClock;
+use certda_core::{AppId, AppState, Intents, Timestamp, encode};
 use std::io;
 
 const ENTRY_NAME: &str = "an app's state";
@@ -71,12 +72,12 @@ pub(super) fn decode_app(bytes: &[u8]) -> io::Result<(AppId, AppState)> {
 
 impl Index {
     /// A checkpoint of the apps' states, the agreement and the clock, without any segment. Reads no file.
-    pub fn encode_lock_entries(&self) -> Changes {
+    pub fn encode_lock_entries(&self, clock: ExpiryClock, horizon: Timestamp) -> Changes {
         let progress = Progress {
             cursor: self.progress.cursor,
             app_count: self.apps.count_apps() as u64,
-            clock: self.progress.clock,
-            horizon: self.progress.horizon,
+            clock,
+            horizon,
             ..Progress::default()
         };
         let app_entries = (self.apps.copy_states().into_iter()).map(|(app_id, state)| {

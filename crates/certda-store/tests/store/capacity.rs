@@ -449,6 +449,7 @@ fn a_full_disk_that_lost_the_index_of_a_long_log_opens() {
         commit_promises(&fixture, 310_000);
         commit_records(&fixture.open_intact(), &block.to_records());
         disk.remove_index().unwrap();
+        fixture.remove_file("locks");
         limit_free_space(&disk, free_bytes);
         drop(fixture.open_store());
         disk.crash(0);
@@ -470,24 +471,25 @@ fn a_file_system_with_no_free_byte_opens_without_an_index() {
     // A start closes the segment.
     drop(fixture.open_intact());
     fixture.open_disk().remove_index().unwrap();
+    fixture.remove_file("locks");
     let error = std::fs::write(path.join("filler"), vec![0; 16 << 20]).unwrap_err();
     assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
     check_reads_and_expiry(&fixture, &block);
 }
 
 #[test]
-#[should_panic(expected = "known issue: an index that fits neither on the disk nor in memory")]
-fn known_issue_a_full_disk_that_lost_an_index_of_a_million_entries_opens() {
+fn a_full_disk_that_lost_an_index_of_a_million_entries_opens() {
     let (fixture, disk) = Fixture::in_memory(Some(Duration::from_secs(60)));
     commit_promises(&fixture, 1_100_000);
+    let store = fixture.open_intact();
+    store.maintain_reserves().unwrap();
+    let block = Block::new(&fixture.network, 1, None, 8000, START);
+    commit_records(&store, &block.to_records());
+    drop(store);
     disk.remove_index().unwrap();
     limit_free_space(&disk, 0);
-    let open = || Store::open(fixture.open_disk(), fixture.network.clone(), VALIDATOR);
-    let error = open().err();
-    disk.set_capacity(None);
-    assert_eq!(open().err(), None);
     assert_eq!(
-        error, None,
-        "known issue: an index that fits neither on the disk nor in memory"
+        read_fragment(&fixture.open_intact(), &block),
+        Some(block.fragment)
     );
 }

@@ -107,8 +107,8 @@ fn expiry_empties_the_lists_and_the_index() {
     assert!(store.get_recent_fragment(chain[1].header.blob_id).is_none());
     // The app, its last expired certificate, the active segment and the checkpoint.
     assert_eq!(disk.list_index_entries().len(), 4);
-    // The mark, its anchor, the synced count, the active segment and the index.
-    assert_eq!(disk.list_files().unwrap().len(), 5);
+    // The mark, its anchor, the synced count, the copy of the locks, the active segment and the index.
+    assert_eq!(disk.list_files().unwrap().len(), 6);
 }
 
 #[test]

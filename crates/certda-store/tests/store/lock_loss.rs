@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use crate::model::fold_apps;
 use certda_core::*;
-use certda_store::{MemoryDisk, OpenedStore, Store, open_directory};
+use certda_store::{Disk, MemoryDisk, OpenedStore, Store, open_directory};
 use std::{fs, sync::Arc, time::Duration};
 
 #[test]
@@ -183,19 +183,16 @@ fn a_damaged_or_missing_synced_count_is_no_loss() {
     }
 }
 
-/// The power loss takes the count back, so the disk is the same as after a torn write.
 #[test]
-#[should_panic(expected = "known issue: no lock loss")]
-fn known_issue_a_last_group_that_is_zeroed_after_a_power_loss_is_a_loss() {
-    let (fixture, _) = Fixture::in_memory(None);
-    let chain = create_chain(&fixture.network, 1, 3, 3000);
-    let earlier_count = commit_chain(&fixture, &chain);
-    fixture.edit_file("synced", |bytes| *bytes = earlier_count);
-    zero_lock_sector(&fixture, &chain[2]);
-    assert!(
-        fixture.open_store().lock_loss.is_some(),
-        "known issue: no lock loss"
-    );
+fn a_last_group_that_is_zeroed_after_a_power_loss_is_a_loss() {
+    for seed in 0..20 {
+        let (fixture, disk) = Fixture::in_memory(None);
+        let chain = create_chain(&fixture.network, 1, 3, 3000);
+        commit_chain(&fixture, &chain);
+        disk.crash(seed);
+        zero_lock_sector(&fixture, &chain[2]);
+        assert!(fixture.open_store().lock_loss.is_some(), "seed {seed}");
+    }
 }
 
 #[test]
@@ -221,7 +218,9 @@ fn a_truncated_or_deleted_tail_is_a_loss() {
     }
 }
 
+/// Removes the copy of the locks first, so that only the segments are left.
 pub fn assert_rebuilt(fixture: &Fixture, chain: &[Block]) {
+    fixture.remove_file("locks");
     let opened = fixture.open_store();
     assert!(opened.lock_loss.as_ref().unwrap().contains("index"));
     assert_complete(&opened, chain);
@@ -254,7 +253,7 @@ fn a_lost_index_is_rebuilt_in_several_checkpoints() {
 }
 
 #[test]
-fn a_damaged_or_missing_app_entry_is_a_loss() {
+fn a_damaged_or_missing_app_entry_is_a_loss_without_the_copy_of_the_locks() {
     for is_removed in [false, true] {
         let (fixture, disk) = Fixture::in_memory(None);
         let chain = create_chain(&fixture.network, 1, 3, 100);
@@ -356,7 +355,11 @@ fn a_rebuild_is_a_loss_if_the_saved_locks_or_the_later_records_are_lost() {
     let chain = create_chain(&network, 1, 4, 100);
     let records = [create_chain(&network, 2, 1, 100)[0].to_lock_record()];
     let faults: [fn(&Fixture, &Block); 3] = [
-        |fixture, _| fixture.edit_file("saved-locks", |bytes| bytes[100] ^= 1),
+        |fixture, _| {
+            for name in ["saved-locks", "locks"] {
+                fixture.edit_file(name, |bytes| bytes[100] ^= 1);
+            }
+        },
         |fixture, _| fixture.remove_file(fixture.list_segments().last().unwrap()),
         |fixture, block| fixture.flip_bit(&Record::Certificate(block.to_certificate()), 20),
     ];
@@ -457,4 +460,59 @@ fn an_attested_header_is_read_from_the_log_and_then_from_the_checkpoint() {
             (std::slice::from_ref(&attested), None)
         );
     }
+}
+
+/// Only the checkpoint and the file `locks` have the first lock, whose segment has expired.
+#[test]
+fn a_stopped_store_keeps_its_locks_if_only_its_index_is_damaged_or_lost() {
+    let faults: [fn(&MemoryDisk); 2] = [
+        |disk| disk.remove_index().unwrap(),
+        |disk| (0..400).for_each(|seed| disk.corrupt_random_index_entry(seed)),
+    ];
+    for inject_fault in faults {
+        let (fixture, disk) = Fixture::in_memory(Some(Duration::from_secs(10)));
+        let chain = create_chain(&fixture.network, 1, 3, 100);
+        let mut records = vec![create_chain(&fixture.network, 2, 1, 100)[0].to_lock_record()];
+        commit_records(&fixture.open_intact(), &records);
+        let first_name = fixture.list_segments().remove(0);
+        commit_blocks(&fixture.open_intact(), &chain[..1]);
+        let store = fixture.open_intact();
+        commit_blocks(&store, &chain[1..2]);
+        maintain_at(&store, 0);
+        store.flush().unwrap();
+        assert!(!fixture.list_segments().contains(&first_name));
+        commit_blocks(&store, &chain[2..]);
+        drop(store);
+        records.extend(chain.iter().flat_map(Block::to_records));
+        inject_fault(&disk);
+        let snapshot = disk.take_snapshot();
+        for write_count in 0.. {
+            disk.roll_back(&snapshot);
+            disk.fail_writes_after(Some(write_count));
+            let result =
+                Store::open(fixture.open_disk(), fixture.network.clone(), VALIDATOR).map(drop);
+            disk.crash(write_count);
+            let opened = fixture.open_store();
+            assert_eq!(opened.lock_loss, None, "write_count {write_count}");
+            assert_eq!(opened.apps, fold_apps(&records));
+            assert!((chain.iter()).all(|block| read_fragment(&opened.store, block).is_some()));
+            if result.is_ok() {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_lost_index_hides_no_lost_end_of_the_log() {
+    let (fixture, disk) = Fixture::in_memory(None);
+    let chain = create_chain(&fixture.network, 1, 3, 9000);
+    let store = fixture.open_intact();
+    commit_blocks(&store, &chain);
+    maintain_at(&store, 20);
+    drop(store);
+    let (name, offset) = fixture.find_record(&chain[1].to_lock_record());
+    fixture.edit_file(&name, |bytes| bytes.truncate(offset / 4096 * 4096));
+    disk.remove_index().unwrap();
+    assert!(fixture.open_store().lock_loss.is_some());
 }

@@ -179,6 +179,8 @@ fn an_index_rebuilt_from_version_1_segments_has_the_same_votes_and_usage() {
     };
     let migrated_disk = disk.duplicate();
     run_migration(&content, &migrated_disk).unwrap();
+    migrated_disk.remove_file("locks").unwrap();
+    migrated_disk.sync_directory().unwrap();
     for disk in [disk, migrated_disk] {
         disk.remove_index().unwrap();
         interrupt_migration(&content, &disk, check_rebuilt_store);

@@ -132,3 +132,65 @@ fn a_segment_directory_that_is_remounted_read_only_is_still_read() {
     check_reads(store);
     check_reads(open_store());
 }
+
+/// An interrupted copy of the device has zeroed a fragment in a closed segment.
+#[test]
+#[ignore = "mounts ext4 from loop devices; .ci/privileged runs it"]
+fn a_directory_whose_device_was_copied_is_verified() {
+    for (is_segment_directory, is_copied) in
+        [(true, true), (false, true), (true, false), (false, false)]
+    {
+        let [images, mount_point] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [original, copy] = ["original", "copy"].map(|name| images.path().join(name));
+        run_command(
+            Command::new("mkfs.ext4")
+                .arg("-q")
+                .arg(&original)
+                .arg("64M"),
+        );
+        let mount_image =
+            |image: &Path| Mount::new(&["-o", "loop", image.to_str().unwrap()], mount_point.path());
+        let mount = mount_image(&original);
+        let (data_parent, directories) = match is_segment_directory {
+            true => (
+                tempfile::tempdir(),
+                vec![SegmentDirectory::from_path(mount_point.path(), false)],
+            ),
+            false => (tempfile::tempdir_in(mount_point.path()), Vec::new()),
+        };
+        let data_parent = data_parent.unwrap();
+        let data_path = data_parent.path().join("data");
+        let fixture = Fixture::new(
+            create_network_with_retention(4, None),
+            Medium::Directory(data_parent),
+        );
+        for directory in &directories {
+            let disk = (directory.open_disk)().unwrap();
+            Store::initialize_segment_directory(&*disk, &fixture.network, VALIDATOR).unwrap();
+        }
+        let open_store = || {
+            let disk = open_data_directory(&data_path, directories.clone()).unwrap();
+            let opened = Store::open(disk, fixture.network.clone(), VALIDATOR).unwrap();
+            assert_eq!(opened.lock_loss, None);
+            crate::directories::run_transfers(&opened.store);
+            while !opened.store.verify_segments(u64::MAX).unwrap() {}
+            opened.store
+        };
+        let chain = create_chain(&fixture.network, 1, 1, 100_000);
+        commit_blocks(&open_store(), &chain);
+        (0..2).for_each(|_| drop(open_store()));
+        drop(mount);
+
+        let mut bytes = std::fs::read(&original).unwrap();
+        let pattern = &chain[0].fragment.data[20_000..20_032];
+        let offset = (bytes
+            .windows(pattern.len())
+            .position(|window| window == pattern))
+        .unwrap();
+        bytes[offset..][..pattern.len()].fill(0);
+        let image = if is_copied { &copy } else { &original };
+        std::fs::write(image, bytes).unwrap();
+        let _mount = mount_image(image);
+        assert_eq!(open_store().get_statistics().damage_count > 0, is_copied);
+    }
+}

@@ -2,7 +2,9 @@
 
 use crate::directories::{FAILING_CHECK_COUNT, create_directory, run_transfers};
 use crate::fixture::*;
-use certda_store::{MemoryDisk, SegmentDirectory, StallTimeouts, Store, open_data_directory};
+use certda_store::{
+    MemoryDisk, SegmentDirectory, StallTimeouts, Store, StoreError, open_data_directory,
+};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, RwLock};
 use std::time::{Duration, Instant};
@@ -110,31 +112,40 @@ fn reads_of_a_stalled_directory_release_their_threads_until_it_fails() {
     scenario.wait_until_readable(&store);
 }
 
-/// A validator has 16 threads for the reads of all disks, and each caller keeps its own while it waits.
 #[test]
-#[should_panic(expected = "known issue: a slow directory holds every read thread")]
-fn known_issue_a_slow_directory_leaves_read_threads_to_other_disks() {
+fn a_slow_directory_leaves_read_threads_to_other_disks() {
     const READ_THREAD_COUNT: usize = 16;
+    const MIN_FREE_THREAD_COUNT: usize = 4;
     let scenario = Scenario::new();
     let store = scenario.open_store(LONG_TIMEOUT, LONG_TIMEOUT);
     let stall = scenario.stall_lock.write();
     scenario.lookup_count.store(0, Ordering::SeqCst);
-    let has_free_thread = thread::scope(|scope| {
-        let read_moved_block = || store.read_fragment(scenario.chain[0].header.blob_id);
+    let read_moved_block = || store.read_fragment(scenario.chain[0].header.blob_id);
+    let (free_count, results) = thread::scope(|scope| {
         let readers = Vec::from_iter((0..READ_THREAD_COUNT).map(|_| scope.spawn(read_moved_block)));
-        let has_free_thread = || readers.iter().any(|reader| reader.is_finished());
-        while !has_free_thread() && scenario.lookup_count.load(Ordering::SeqCst) < READ_THREAD_COUNT
+        let count_free_threads = || readers.iter().filter(|reader| reader.is_finished()).count();
+        while count_free_threads() + scenario.lookup_count.load(Ordering::SeqCst)
+            < READ_THREAD_COUNT
         {
             thread::sleep(Duration::from_millis(10));
         }
-        let has_free_thread = has_free_thread();
+        let free_count = count_free_threads();
         drop(stall);
-        has_free_thread
+        (
+            free_count,
+            Vec::from_iter(readers.into_iter().map(|reader| reader.join().unwrap())),
+        )
     });
-    assert!(
-        has_free_thread,
-        "known issue: a slow directory holds every read thread"
-    );
+    assert!(free_count >= MIN_FREE_THREAD_COUNT, "{free_count}");
+    let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+    assert_eq!(errors, vec![StoreError::SlowDirectory; free_count]);
+    store.check_directory(0);
+    let statistics = &store.get_directory_statistics()[1];
+    assert!(statistics.problem.is_some() && !statistics.has_failed);
+    assert!(read_moved_block().unwrap().is_some());
+    store.check_directory(0);
+    assert_eq!(store.get_directory_statistics()[1].problem, None);
+    assert_eq!(store.get_statistics().damage_count, 0);
 }
 
 #[test]

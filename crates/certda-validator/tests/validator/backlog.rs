@@ -107,7 +107,7 @@ async fn a_repeated_upload_does_not_wait_for_the_read_threads() {
     let app = fixture.connect_app(1).await;
     fixture.host.hold_jobs(JobClass::Read);
     for _ in 0..2 {
-        let fragment = app.encode_blob(100).get_fragment(VALIDATOR);
+        let fragment = app.encode_blob(10_000).get_fragment(VALIDATOR);
         let vote = app.propose_fragment(fragment, fixture.host.now()).await;
         let result = timeout(Duration::from_secs(1), vote).await;
         let vote = result.expect("the vote must not wait for a read").unwrap();

@@ -1,16 +1,17 @@
 //! `certda validator`.
 
 use super::localnet::parse_index_range;
-use crate::log_queue::enable_log_queue;
+use crate::log_queue::{enable_log_queue, flush_log_queue};
 use crate::options::GlobalOptions;
 use crate::output::print_result;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use certda_core::ValidatorIndex;
 use certda_validator::{
-    ValidatorConfig, force_recovery, initialize_segment_directory, initialize_validator,
+    StartError, ValidatorConfig, force_recovery, initialize_segment_directory, initialize_validator,
 };
 use serde_json::json;
 use std::ops::RangeInclusive;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -55,9 +56,23 @@ pub fn run_validator(options: &GlobalOptions, arguments: ValidatorArguments) -> 
     }
     if !arguments.init {
         enable_log_queue()?;
-        return Ok(certda_validator::run_validator(&config, arguments.recover)?);
+        return match certda_validator::run_validator(&config, arguments.recover) {
+            Err(StartError::CorruptIndex) => restart_process(),
+            result => Ok(result?),
+        };
     }
     initialize_validator(&config)?;
     let summary = json!({"initialized": config.data_directory.to_string_lossy()});
     print_result(options.json, &summary)
+}
+
+/// Keeps the process id. The lock loss that `--recover` states is on the disk until it has been repaired.
+fn restart_process() -> Result<()> {
+    tracing::warn!("restarting to rebuild the corrupt index");
+    flush_log_queue();
+    let arguments = std::env::args_os().skip(1);
+    let error = std::process::Command::new(std::env::current_exe()?)
+        .args(arguments.filter(|argument| argument != "--recover"))
+        .exec();
+    Err(error).context("cannot restart the process to rebuild the corrupt index")
 }

@@ -57,6 +57,42 @@ fn run_program(program: &str, flags: &str, paths: &[&Path]) {
 }
 
 #[test]
+fn validators_rebuild_their_corrupt_indexes_without_an_operator_and_keep_their_locks() {
+    let workspace = Workspace::with_localnet(SHORT_WINDOW);
+    workspace.write_blob("block-0", 1000);
+    workspace.run_json(&format!("post block-0 --state-root {}", format_root(1)));
+    let get_pids = || [0, 1].map(|index| get_validator(&workspace, index)["pid"].take());
+    let expected_pids = get_pids();
+    for index in [0, 1] {
+        let directory = workspace.resolve_path(&format!("net/validators/{index}"));
+        // A merge can replace a table before the scrub has read it.
+        wait_until(|| {
+            let tables = std::fs::read_dir(directory.join("data/index/tables"));
+            let log = std::fs::read_to_string(directory.join("validator.log")).unwrap();
+            if log.contains("corrupt") {
+                return true;
+            }
+            for table in tables.into_iter().flatten().flatten() {
+                let file = std::fs::File::options().write(true).open(table.path());
+                let _ = file.and_then(|mut file| file.write_all(b"damaged!"));
+            }
+            false
+        });
+        wait_for_log_entry(&workspace, index, "building the index from the segments");
+    }
+    workspace.wait_until_ready();
+    workspace.run_json(&format!(
+        "post block-0 --sequence 1 --state-root {}",
+        format_root(2)
+    ));
+    assert_eq!(get_pids(), expected_pids);
+    for index in [0, 1] {
+        let log = workspace.read_file(&format!("net/validators/{index}/validator.log"));
+        assert!(!String::from_utf8_lossy(&log).contains("locks may be lost"));
+    }
+}
+
+#[test]
 fn failed_storage_counts_against_the_quorum() {
     let workspace = Workspace::with_localnet("--validators 4");
     for (index, exit_code) in [(0, 0), (1, UNAVAILABLE)] {

@@ -197,11 +197,38 @@ async fn a_repeated_post_restores_a_block_with_undetected_damage() {
     finish_test(&world);
 }
 
+/// A validator appends a small fragment again, and reads a large one.
 #[tokio::test(start_paused = true)]
 async fn a_repeated_upload_replaces_recent_fragments_with_undetected_damage() {
+    for blob_length in [100, 4000] {
+        check_repeated_upload_after_damage(blob_length).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_empty_block_needs_no_read_of_a_segment() {
     let world = start_custom_network(4, &[], None).await;
     let (_process, writer) = create_writer(&world);
-    let blob = bytes::Bytes::from(Vec::from_iter(0..100));
+    let post_block =
+        |sequence| writer.post_block(bytes::Bytes::new(), StateRoot::ZERO, Some(sequence));
+    post_block(0).await.unwrap();
+    let fail_reads = |range: std::ops::Range<u64>| {
+        for index in world.scenario.list_honest() {
+            (world.cluster.lock().get_node(index).disk).fail_file_reads("segment-", range.clone());
+        }
+    };
+    fail_reads(0..u64::MAX);
+    for sequence in 1..4 {
+        post_block(sequence).await.unwrap();
+    }
+    fail_reads(0..0);
+    finish_test(&world);
+}
+
+async fn check_repeated_upload_after_damage(blob_length: usize) {
+    let world = start_custom_network(4, &[], None).await;
+    let (_process, writer) = create_writer(&world);
+    let blob = bytes::Bytes::from_iter((0..251).cycle().take(blob_length));
     let certificate = writer.post_blob(blob.clone()).await.unwrap();
     let blob_id = certificate.subject.blob_id();
     // They fill the fragments' block, which the next commit would otherwise write again.
