@@ -190,6 +190,7 @@ impl AppScanner {
                     return true;
                 }
                 tracing::info!(%app_id, directory = %path.display(), "removed the app");
+                context.client.transport.remove_credential(app_id);
                 if let Some(app) = context.apps.remove_app(app_id) {
                     (context.write_tasks).spawn(async move { app.writer.flush().await });
                 }

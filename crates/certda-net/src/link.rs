@@ -109,6 +109,8 @@ struct LinkState {
     intent_cache: IntentCache,
     calls: PendingCalls,
     credentials: BTreeMap<Option<AppId>, IndexedCredential>,
+    /// The apps whose credentials were removed. A connection binds an index to its app, so none is reused.
+    removed_apps: BTreeMap<AppId, AppIndex>,
     /// The apps beyond `EAGER_APP_COUNT` that have a request on this connection, and so prove their keys on it.
     requested_apps: BTreeSet<AppId>,
     backoff: Duration,
@@ -149,7 +151,8 @@ impl Link {
         let app_index = match state.get_app_index(key) {
             // Past the last index, the validator refuses the authentication and states the limit.
             AppIndex::NONE if key.is_some() => {
-                u16::try_from(state.credentials.len() + 1).map_or(AppIndex::NONE, AppIndex)
+                u16::try_from(state.credentials.len() + state.removed_apps.len() + 1)
+                    .map_or(AppIndex::NONE, AppIndex)
             }
             app_index => app_index,
         };
@@ -164,6 +167,9 @@ impl Link {
             state.wake_task();
         }
         state.credentials.insert(key, credential);
+        if let Some(app_id) = key {
+            state.removed_apps.remove(&app_id);
+        }
         let needs_task = self
             .follow_epoch(state)
             .and_then(|()| state.begin_connecting())
@@ -171,6 +177,13 @@ impl Link {
         drop(guard);
         if needs_task {
             self.spawn_task();
+        }
+    }
+
+    pub fn remove_credential(&self, app_id: AppId) {
+        let mut state = self.state.lock();
+        if let Some(credential) = state.credentials.remove(&Some(app_id)) {
+            state.removed_apps.insert(app_id, credential.app_index);
         }
     }
 
@@ -513,7 +526,12 @@ fn needs_proof(credential: &IndexedCredential, requested_apps: &BTreeSet<AppId>)
 
 impl LinkState {
     fn get_app_index(&self, app_id: Option<AppId>) -> AppIndex {
-        (self.credentials.get(&app_id)).map_or(AppIndex::NONE, |credential| credential.app_index)
+        (self
+            .credentials
+            .get(&app_id)
+            .map(|credential| credential.app_index))
+        .or_else(|| self.removed_apps.get(&app_id?).copied())
+        .unwrap_or(AppIndex::NONE)
     }
 
     /// Returns whether the caller must spawn the task, or the last error during the backoff.

@@ -4,7 +4,7 @@ use crate::amendment_fetch::call_unpinned;
 use crate::link::{Link, PoolContext};
 use crate::{CallError, Replies, ReplyTag, SharedRequest, SharedTransport, Transport};
 use certda_core::{
-    Credential, Fragment, Network, Request, Response, SharedNetwork, ValidatorIndex,
+    AppId, Credential, Fragment, Network, Request, Response, SharedNetwork, ValidatorIndex,
 };
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -74,6 +74,12 @@ impl Transport for ConnectionPool {
         let credential = Arc::new(credential);
         for link in self.links.iter() {
             link.add_credential(credential.clone());
+        }
+    }
+
+    fn remove_credential(&self, app_id: AppId) {
+        for link in self.links.iter() {
+            link.remove_credential(app_id);
         }
     }
 

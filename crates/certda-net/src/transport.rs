@@ -1,7 +1,7 @@
 //! A client's view of the validators.
 
 use crate::{Replies, ReplyTag, SharedRequest};
-use certda_core::{Credential, Fragment, Refusal, Request, Response, ValidatorIndex};
+use certda_core::{AppId, Credential, Fragment, Refusal, Request, Response, ValidatorIndex};
 use futures::future::BoxFuture;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +26,9 @@ pub enum CallError {
 pub trait Transport: Send + Sync + 'static {
     /// Proves `credential` on every connection, present and future, before any later request of its principal.
     fn add_credential(&self, credential: Credential);
+
+    /// Lets a transport drop the app's key, and omit it on future connections. Present ones keep its proof.
+    fn remove_credential(&self, _app_id: AppId) {}
 
     /// Queues `request` before it returns. The future has no timeout, and dropping it discards the
     /// response but does not withdraw the request. Never yields `Ok(Response::Refused(_))`.

@@ -1,10 +1,11 @@
 //! App directories that are unusable, added or removed, and their tokens.
 
 use crate::support::*;
-use certda_client::read_grant_file;
+use certda_client::{Writer, read_grant_file};
 use reqwest::RequestBuilder;
 use rustix::process::Resource;
 use std::fs::{copy, create_dir, remove_file, rename, write};
+use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 
 const TOKENS: [&str; 3] = [
@@ -99,6 +100,38 @@ async fn apps_are_added_and_removed_without_a_restart() {
     move_app("apps/app-0", "served/b");
     wait_for_status(|| put_block(&gateway, 2), 200).await;
     expect_error(put_blob(&gateway, &second), 403, "app_not_held").await;
+}
+
+#[tokio::test]
+async fn a_removed_apps_key_is_not_proved_on_new_connections() {
+    let network = TestNetwork::start();
+    let [first, second] = read_app_ids(&network);
+    let (client, get_path) = (network.create_client(), |path| network.get_path(path));
+    // It shares the gateway's connections, and so shows whether they prove the app's key.
+    let writer = Writer::open(
+        client.clone().with_timeout(Duration::from_secs(3)),
+        &get_path("apps/app-0"),
+    )
+    .await
+    .unwrap();
+    let mut config = certda_gateway::GatewayConfig::default();
+    config.apps.parent_directory = Some(get_path("apps"));
+    let mut gateway = network.start_gateway("").await;
+    gateway.url = format!("http://{}", spawn_gateway(client, config).await);
+
+    // The first round adds the app again on the connections that it was removed on.
+    for restarts_validators in [false, true] {
+        rename(get_path("apps/app-0"), get_path("removed")).unwrap();
+        wait_for_status(|| put_blob(&gateway, &first), 403).await;
+        if restarts_validators {
+            network.run_localnet("kill");
+            network.run_localnet("start");
+            wait_for_status(|| put_blob(&gateway, &second), 200).await;
+            assert!(writer.post_blob("other".into()).await.is_err());
+        }
+        rename(get_path("removed"), get_path("apps/app-0")).unwrap();
+        wait_for_status(|| put_blob(&gateway, &first), 200).await;
+    }
 }
 
 #[tokio::test]
