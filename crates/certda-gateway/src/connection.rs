@@ -1,6 +1,7 @@
 //! One HTTP connection, from its acceptance until its socket is closed.
 
 use crate::TrustedProxy;
+use crate::fair_share::RequestOrigin;
 use crate::half_close::HalfClose;
 use crate::idle_connections::ConnectionActivity;
 use crate::transfer_deadline::{DeadlineStream, TransferDeadline};
@@ -25,17 +26,12 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout_at;
-use tokio_util::sync::CancellationToken;
 
 /// Bounds a connection's read buffer, and with it the size of a request's headers.
 const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
 /// Proxies and tracing add to a client's own.
 const MAX_HEADER_COUNT: usize = 256;
 const DISCARD_BUFFER_BYTES: usize = 16 << 10;
-
-/// An extension of every request. Cancelling it closes the connection at once.
-#[derive(Clone)]
-pub struct AbortToken(pub CancellationToken);
 
 /// Keeps `guard` until the connection has taken the last frame of `response`.
 pub fn attach_body_guard(response: Response, guard: impl Send + 'static) -> Response {
@@ -59,8 +55,15 @@ pub async fn serve_connection(
     let half_close = HalfClose::default();
     let service = service_fn(|mut request: Request<Incoming>| {
         let client = find_client_address(&trusted_proxies, peer, request.headers());
-        (request.extensions_mut()).insert(ConnectionOwner::from_source(client));
-        (request.extensions_mut()).insert(AbortToken(activity.abort_token.clone()));
+        let (source, abort_token) = (
+            ConnectionOwner::from_source(client),
+            activity.abort_token.clone(),
+        );
+        request.extensions_mut().insert(source);
+        (request.extensions_mut()).insert(RequestOrigin {
+            source,
+            abort_token,
+        });
         let (busy_guard, method) = (activity.record_request(), request.method().clone());
         (router.call(half_close.observe_request(request))).map_ok(move |response| {
             busy_guard.record_status(&method, response.status());
@@ -81,7 +84,13 @@ pub async fn serve_connection(
                 .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
                 .serve_connection(stream, service)
         );
-        let result = match (activity.close_token.run_until_cancelled(&mut connection)).await {
+        // A request that has arrived is read even if the connection is already being closed.
+        let result = tokio::select! {
+            biased;
+            result = &mut connection => Some(result),
+            () = activity.close_token.cancelled() => None,
+        };
+        let result = match result {
             Some(result) => result,
             // A graceful shutdown would wait for the rest of partial headers.
             None if !activity.has_request() => return None,

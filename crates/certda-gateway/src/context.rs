@@ -6,6 +6,7 @@ use crate::budget::{ByteBudget, Reservation};
 use crate::connection_shares::ConnectionShares;
 use crate::download::Download;
 use crate::error::{ApiError, Reason};
+use crate::fair_share::RequestOrigin;
 use crate::held_apps::HeldApps;
 use crate::lookup_shares::LookupShares;
 use crate::memory::{BudgetCapacities, LOOKUP_BYTES, MAX_READ_CALL_COUNT};
@@ -25,19 +26,13 @@ use certda_net::{ConnectionOwner, JobClass, create_following_pool};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 /// A write waits for its budget up to this multiple of the client's timeout: the writes ahead of it
 /// may each take that timeout.
 const WRITE_QUEUE_TIMEOUT_FACTOR: u32 = 3;
-/// `max_connections` divided by this is the number of reads that may wait for a state.
-const CONNECTIONS_PER_STATE_WAIT: usize = 4;
-/// `max_connections` divided by this are left to other requests by event streams and those reads.
-const CONNECTIONS_PER_RESERVED_ONE: usize = 4;
-/// The memory of one connection covers a follower of this many apps. One of more counts as several.
-const APPS_PER_CONNECTION: usize = 20;
 /// Each holds a page of apps from every validator, and verifies their heads.
 const MAX_APP_LISTING_COUNT: usize = 2;
 
@@ -55,7 +50,7 @@ pub struct GatewayContext {
     pub is_network_id_pinned: bool,
     pub limits: GatewayLimits,
     pub fast_quorum: Option<usize>,
-    pub connection_shares: Arc<ConnectionShares>,
+    pub connection_shares: ConnectionShares,
     pub waiting_writes: WaitingWrites,
     pub write_budget: WriteBudget,
     pub read_budget: Arc<ReadBudget>,
@@ -70,8 +65,6 @@ pub struct GatewayContext {
     pub status: StatusCache,
     pub quorum_probe: QuorumProbe,
     pub access: WriteAccess,
-    state_waits: Semaphore,
-    followers: Arc<Semaphore>,
     app_listings: Arc<Semaphore>,
     /// Cancelled when the gateway stops listening.
     pub shutdown: CancellationToken,
@@ -144,7 +137,7 @@ impl GatewayContext {
             is_network_id_pinned: config.network_id.is_some(),
             limits: config.limits,
             fast_quorum: config.fast_quorum,
-            connection_shares: Arc::new(ConnectionShares::new(max_connections)),
+            connection_shares: ConnectionShares::new(max_connections),
             waiting_writes: WaitingWrites::new(max_connections),
             write_budget: WriteBudget::new(&capacities, max_blob_bytes, queue_timeout),
             read_budget: Arc::new(ReadBudget::new(&capacities, max_blob_bytes)),
@@ -160,13 +153,6 @@ impl GatewayContext {
                 gateway_token: gateway_token.into(),
                 is_loopback: config.listen.ip().is_loopback(),
             },
-            state_waits: Semaphore::new(
-                (max_connections.div_ceil(CONNECTIONS_PER_STATE_WAIT)).min(Semaphore::MAX_PERMITS),
-            ),
-            followers: Arc::new(Semaphore::new(
-                (max_connections - max_connections.div_ceil(CONNECTIONS_PER_RESERVED_ONE))
-                    .min(Semaphore::MAX_PERMITS),
-            )),
             app_listings: Arc::new(Semaphore::new(MAX_APP_LISTING_COUNT)),
             shutdown: CancellationToken::new(),
             drain_end: CancellationToken::new(),
@@ -225,16 +211,16 @@ impl GatewayContext {
     /// lookup budget, and ends early at a shutdown.
     pub async fn find_state(
         &self,
-        source: ConnectionOwner,
+        origin: &RequestOrigin,
         app_id: AppId,
         sequence: u64,
         wait: Duration,
     ) -> Result<Verified<Certificate>, ApiError> {
-        let look_up = || self.look_up_state(source, app_id, Some(sequence));
+        let look_up = || self.look_up_state(origin.source, app_id, Some(sequence));
         if wait.is_zero() {
             return look_up().await;
         }
-        let _permits = match self.reserve_state_wait() {
+        let _permits = match self.connection_shares.admit_state_wait(origin) {
             Ok(permits) => permits,
             Err(refusal) => {
                 return look_up().await.map_err(|error| match error.reason {
@@ -254,26 +240,6 @@ impl GatewayContext {
                 "the gateway is shutting down before the end of wait={wait:?}; retry later"
             ))),
         }
-    }
-
-    fn reserve_state_wait(&self) -> Result<impl Sized, ApiError> {
-        let permit = self.state_waits.try_acquire().map_err(|_| {
-            Reason::Overloaded.with_message(format!(
-                "one in {CONNECTIONS_PER_STATE_WAIT} of the {} connections is already waiting for a state; retry later",
-                self.limits.max_connections
-            ))
-        })?;
-        Ok((permit, self.reserve_follower(1)?))
-    }
-
-    pub fn reserve_follower(&self, app_count: usize) -> Result<OwnedSemaphorePermit, ApiError> {
-        let count = u32::try_from(app_count.div_ceil(APPS_PER_CONNECTION)).unwrap_or(u32::MAX);
-        (self.followers.clone().try_acquire_many_owned(count)).map_err(|_| {
-            Reason::Overloaded.with_message(format!(
-                "event streams and waiting reads already have all but one in {CONNECTIONS_PER_RESERVED_ONE} of the {} connections; retry later",
-                self.limits.max_connections
-            ))
-        })
     }
 
     /// Verifies an anonymous client's certificate, at a lower priority than writes.

@@ -13,8 +13,9 @@ use tokio_util::sync::CancellationToken;
 /// A connection stays open for this long after its acceptance, and after a write. Without it, a full
 /// listen backlog would close every connection after one response.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
-/// Replaces `GRACE_PERIOD` beyond the anonymous connections' share. An app's new connection waits in
-/// the listen backlog behind theirs, so the gateway must accept faster than they arrive.
+/// Replaces `GRACE_PERIOD` once anonymous connections have exceeded their share for that long, which
+/// a burst of an app's connections does not. An app's new connection waits in the listen backlog behind
+/// theirs, so the gateway must accept faster than they arrive.
 const CROWDED_GRACE_PERIOD: Duration = Duration::from_millis(50);
 /// `max_connections` divided by this is that share.
 const CONNECTIONS_PER_ANONYMOUS_ONE: usize = 32;
@@ -39,6 +40,8 @@ pub struct IdleConnections {
     anonymous_share: usize,
     eviction_count: usize,
     connection_count: u64,
+    /// The first and the latest eviction that was crowded, with no gap of `GRACE_PERIOD` between them.
+    crowded_period: Option<(Instant, Instant)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -75,6 +78,7 @@ impl IdleConnections {
             anonymous_share: max_connections.div_ceil(CONNECTIONS_PER_ANONYMOUS_ONE),
             eviction_count: max_connections.div_ceil(CONNECTIONS_PER_EVICTION),
             connection_count: 0,
+            crowded_period: None,
         }
     }
 
@@ -99,10 +103,20 @@ impl IdleConnections {
     }
 
     /// Returns whether it has closed any.
-    pub fn close_oldest_connections(&self) -> bool {
-        let (is_crowded, share) = (self.is_crowded(), self.anonymous_share);
+    pub fn close_oldest_connections(&mut self) -> bool {
+        let (is_crowded, now) = (self.is_crowded(), Instant::now());
+        (self.crowded_period).take_if(|(_, latest)| now - *latest >= GRACE_PERIOD);
+        if is_crowded {
+            self.crowded_period.get_or_insert((now, now)).1 = now;
+        }
+        let is_flood = (self.crowded_period).is_some_and(|(first, _)| now - first >= GRACE_PERIOD);
+        let share = if is_flood {
+            self.anonymous_share
+        } else {
+            usize::MAX
+        };
         let tables = &mut *self.tables.lock();
-        let abort_count = tables.closing.len().saturating_sub(share);
+        let abort_count = tables.closing.len().saturating_sub(self.anonymous_share);
         let has_aborted = cancel_due_entries(&mut tables.closing, abort_count, share);
         cancel_due_entries(&mut tables.anonymous, self.eviction_count, share)
             || has_aborted
@@ -217,26 +231,32 @@ impl Drop for BusyGuard {
 mod tests {
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn silent_connections_beyond_their_share_are_closed_soon_and_before_an_idle_writer() {
-        let mut connections = IdleConnections::new(64);
-        let mut accept_connection = || {
-            let activity = Arc::new(connections.create_activity(CancellationToken::new()));
-            activity.record_start();
-            activity
-        };
-        let writer = accept_connection();
-        (writer.record_request()).record_status(&Method::PUT, StatusCode::OK);
-        tokio::time::advance(10 * GRACE_PERIOD).await;
-        let silent = Vec::from_iter((0..63).map(|_| accept_connection()));
+    fn accept_connection(connections: &mut IdleConnections) -> Arc<ConnectionActivity> {
+        let activity = Arc::new(connections.create_activity(CancellationToken::new()));
+        activity.record_start();
+        activity
+    }
 
-        assert!(!connections.close_oldest_connections());
-        tokio::time::advance(CROWDED_GRACE_PERIOD).await;
-        while connections.is_crowded() {
-            assert!(connections.close_oldest_connections());
+    #[tokio::test(start_paused = true)]
+    async fn only_a_lasting_flood_of_silent_connections_is_closed_early_and_no_idle_writer() {
+        let mut connections = IdleConnections::new(64);
+        let writer = accept_connection(&mut connections);
+        (writer.record_request()).record_status(&Method::PUT, StatusCode::OK);
+        for _flood in 0..2 {
+            tokio::time::advance(10 * GRACE_PERIOD).await;
+            for expected_lifetime in [GRACE_PERIOD, CROWDED_GRACE_PERIOD] {
+                let silent = Vec::from_iter((0..63).map(|_| accept_connection(&mut connections)));
+                let start = Instant::now();
+                while connections.is_crowded() {
+                    if !connections.close_oldest_connections() {
+                        tokio::time::advance(Duration::from_millis(10)).await;
+                    }
+                }
+                assert_eq!(start.elapsed(), expected_lifetime);
+                let is_open = |other: &Arc<ConnectionActivity>| !other.close_token.is_cancelled();
+                assert_eq!(silent.iter().position(is_open), Some(61));
+                assert!(is_open(&writer));
+            }
         }
-        let is_closed = |activity: &Arc<ConnectionActivity>| activity.close_token.is_cancelled();
-        assert_eq!(silent.iter().position(|other| !is_closed(other)), Some(61));
-        assert!(!is_closed(&writer));
     }
 }

@@ -23,6 +23,7 @@ mod context;
 mod directory_cache;
 mod download;
 mod error;
+mod fair_share;
 mod half_close;
 mod held_apps;
 mod idle_connections;

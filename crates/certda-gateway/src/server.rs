@@ -130,7 +130,7 @@ impl Gateway {
                     activity,
                 ));
             } else if accepted.is_some() {
-                release_connections(&context, &idle_connections);
+                release_connections(&context, &mut idle_connections);
             }
             tokio::select! {
                 biased;
@@ -174,7 +174,7 @@ impl Gateway {
 }
 
 /// For a connection beyond the limit. Anonymous clients above their shares give way before an app does.
-fn release_connections(context: &GatewayContext, idle_connections: &IdleConnections) {
+fn release_connections(context: &GatewayContext, idle_connections: &mut IdleConnections) {
     let has_closed = idle_connections.close_oldest_connections();
     if idle_connections.is_crowded() || context.connection_shares.has_excess_reads() {
         if !has_closed {

@@ -1,21 +1,20 @@
 //! Charges each request to the [shares of the connections](crate::connection_shares).
 
 use super::SharedContext;
-use crate::connection::{AbortToken, attach_body_guard};
+use super::events::refuse_read;
+use crate::connection::attach_body_guard;
+use crate::fair_share::RequestOrigin;
 use axum::Extension;
 use axum::extract::{Request, State};
-use axum::http::header;
 use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
-use certda_net::ConnectionOwner;
+use axum::response::Response;
 
 /// They end within seconds. If readers could get them refused, a proxy would disable the gateway.
 const EXEMPT_PATHS: [&str; 3] = ["/health", "/ready", "/metrics"];
 
 pub async fn admit_request(
     State(context): SharedContext,
-    Extension(source): Extension<ConnectionOwner>,
-    Extension(AbortToken(abort_token)): Extension<AbortToken>,
+    Extension(origin): Extension<RequestOrigin>,
     request: Request,
     next: Next,
 ) -> Response {
@@ -26,8 +25,8 @@ pub async fn admit_request(
     if EXEMPT_PATHS.contains(&request.uri().path()) {
         return next.run(request).await;
     }
-    match context.connection_shares.admit_read(source, abort_token) {
+    match context.connection_shares.admit_read(&origin) {
         Ok(permit) => attach_body_guard(next.run(request).await, permit),
-        Err(refusal) => ([(header::CONNECTION, "close")], refusal).into_response(),
+        Err(refusal) => refuse_read(request.uri(), request.headers(), refusal),
     }
 }

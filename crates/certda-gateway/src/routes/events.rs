@@ -4,11 +4,12 @@ use super::schemas::describe_state_certificate;
 use super::{ApiQuery, SharedContext};
 use crate::context::GatewayContext;
 use crate::error::{ApiError, ErrorBody, Reason};
-use axum::Json;
+use crate::fair_share::RequestOrigin;
 use axum::body::Body;
 use axum::extract::{Query, State};
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, Uri, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use axum_extra::extract::WithRejection;
 use certda_client::{Checkpoint, Reader, StateEvent};
 use certda_core::{AppId, Timestamp};
@@ -24,6 +25,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 pub const EVENT_STREAM_TYPE: &str = "text/event-stream";
+const EVENTS_PATH: &str = "/v1/events";
 /// Their URL, and an event id with a sequence for each, fit the 8 KiB lines of a default nginx.
 const MAX_APP_COUNT: usize = 100;
 /// A third of the time after which a default nginx closes a silent response.
@@ -272,7 +274,7 @@ fn format_retry_field(delay: Duration) -> String {
 /// consecutive, except that an event `expired`, with `app_id`, `first_sequence` and `last_sequence`,
 /// replaces those past their retention.
 #[utoipa::path(
-    get, path = "/v1/events", tag = "reads",
+    get, path = EVENTS_PATH, tag = "reads",
     params(
         ("app_id" = Option<Vec<String>>, Query, max_items = 100,
             description = "`ID` follows an app from its next state, and `ID:SEQUENCE` from that sequence. Without any, the stream has all apps."),
@@ -288,26 +290,21 @@ fn format_retry_field(delay: Duration) -> String {
 )]
 pub async fn stream_events(
     State(context): SharedContext,
+    Extension(origin): Extension<RequestOrigin>,
     WithRejection(Query(parameters), _): ApiQuery<Vec<(String, String)>>,
+    uri: Uri,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let last_event_id =
         (headers.get("last-event-id")).map(|id| String::from_utf8_lossy(id.as_bytes()));
     let cursor = parse_event_cursor(&parameters, last_event_id.as_deref())?;
-    let permit = context.reserve_follower(match &cursor {
+    let app_count = match &cursor {
         Cursor::Apps(apps) => apps.len(),
         Cursor::AllApps(_) => 1,
-    });
-    // An `EventSource` sends this header, and never reconnects after a status other than 200.
-    let is_event_source = (headers.get(header::ACCEPT)).is_some_and(|own| own == EVENT_STREAM_TYPE);
-    let permit = match permit {
-        Err(error) if is_event_source => {
-            let retry = format_retry_field(OVERLOAD_RECONNECTION_DELAY);
-            let body = format!(": {}\n{retry}\n", error.message);
-            let close = [(header::CONNECTION, "close")];
-            return Ok((close, create_event_response(body.into())).into_response());
-        }
-        permit => permit?,
+    };
+    let permit = match context.connection_shares.admit_follower(&origin, app_count) {
+        Ok(permit) => permit,
+        Err(error) => return Ok(refuse_read(&uri, &headers, error)),
     };
     let start_timeout = MAX_START_DELAY.min(context.client.timeout);
     let messages = match timeout(start_timeout, start_events(&context, &cursor, None)).await {
@@ -324,6 +321,20 @@ pub async fn stream_events(
     let retry = format_retry_field(RECONNECTION_DELAY).into_bytes();
     let body = stream::iter([Ok(retry)]).chain(messages.take_until(shutdown));
     Ok(create_event_response(Body::from_stream(body)))
+}
+
+/// The response to a read of `uri` for which a limit on connections leaves no room.
+pub(super) fn refuse_read(uri: &Uri, headers: &HeaderMap, error: ApiError) -> Response {
+    let close = [(header::CONNECTION, "close")];
+    // An `EventSource` sends this header, and never reconnects after a status other than 200.
+    if uri.path() != EVENTS_PATH
+        || (headers.get(header::ACCEPT)).is_none_or(|own| own != EVENT_STREAM_TYPE)
+    {
+        return (close, error).into_response();
+    }
+    let retry = format_retry_field(OVERLOAD_RECONNECTION_DELAY);
+    let body = format!(": {}\n{retry}\n", error.message);
+    (close, create_event_response(body.into())).into_response()
 }
 
 #[cfg(test)]

@@ -1,6 +1,9 @@
 //! Bounds the requests in progress whose target and headers exceed a connection's share of memory.
 
+use super::events::refuse_read;
 use crate::error::Reason;
+use crate::fair_share::{FairShare, RequestOrigin};
+use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::header;
 use axum::middleware::Next;
@@ -17,14 +20,14 @@ const MAX_LARGE_HEAD_COUNT: usize = 64;
 
 /// Reads and writes each have the limit, so that anonymous readers cannot exhaust the writers'.
 pub struct LargeHeadLimits {
-    reads: Semaphore,
+    reads: FairShare,
     writes: Semaphore,
 }
 
 impl Default for LargeHeadLimits {
     fn default() -> Self {
         Self {
-            reads: Semaphore::new(MAX_LARGE_HEAD_COUNT),
+            reads: FairShare::default(),
             writes: Semaphore::new(MAX_LARGE_HEAD_COUNT),
         }
     }
@@ -32,6 +35,7 @@ impl Default for LargeHeadLimits {
 
 pub async fn limit_large_heads(
     State(limits): State<Arc<LargeHeadLimits>>,
+    Extension(origin): Extension<RequestOrigin>,
     request: Request,
     next: Next,
 ) -> Response {
@@ -42,15 +46,18 @@ pub async fn limit_large_heads(
     if request.uri().to_string().len() + field_bytes <= MAX_SMALL_HEAD_BYTES {
         return next.run(request).await;
     }
-    let permits = match request.method().is_safe() {
-        true => &limits.reads,
-        false => &limits.writes,
-    };
-    let response = match permits.try_acquire() {
-        Ok(_permit) => next.run(request).await,
-        Err(_) => Reason::Overloaded.with_message(format!(
-            "{MAX_LARGE_HEAD_COUNT} requests with a URL and headers above {MAX_SMALL_HEAD_BYTES} bytes are in progress; retry later"
-        )).into_response(),
+    let refusal = Reason::Overloaded.with_message(format!(
+        "{MAX_LARGE_HEAD_COUNT} requests with a URL and headers above {MAX_SMALL_HEAD_BYTES} bytes are in progress; retry later"
+    ));
+    let response = match request.method().is_safe() {
+        true => match limits.reads.try_acquire(&origin, 1, MAX_LARGE_HEAD_COUNT) {
+            Some(_permit) => next.run(request).await,
+            None => refuse_read(request.uri(), request.headers(), refusal),
+        },
+        false => match limits.writes.try_acquire() {
+            Ok(_permit) => next.run(request).await,
+            Err(_) => refusal.into_response(),
+        },
     };
     // An open connection would keep its enlarged buffer.
     ([(header::CONNECTION, "close")], response).into_response()

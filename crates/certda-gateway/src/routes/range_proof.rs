@@ -6,6 +6,7 @@ use super::{ApiPath, ApiQuery, SharedContext};
 use crate::blob_response::{create_download_response, limit_cache_age, mark_immutable};
 use crate::download::Download;
 use crate::error::{ApiError, ErrorBody, Reason};
+use crate::fair_share::RequestOrigin;
 use axum::Extension;
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
@@ -13,7 +14,7 @@ use axum_extra::TypedHeader;
 use axum_extra::extract::WithRejection;
 use axum_extra::headers::ContentRange;
 use certda_core::{Artifact, OpeningError, RangeProof, RangeProofError, check_range_length};
-use certda_net::{ConnectionOwner, JobClass};
+use certda_net::JobClass;
 use serde::Deserialize;
 use std::time::Duration;
 use utoipa::IntoParams;
@@ -47,14 +48,16 @@ pub struct RangeQuery {
 )]
 pub async fn get_range_proof(
     State(context): SharedContext,
-    Extension(source): Extension<ConnectionOwner>,
+    Extension(origin): Extension<RequestOrigin>,
     WithRejection(Path(StatePath { app_id, sequence }), _): ApiPath<StatePath>,
     WithRejection(Query(RangeQuery { offset, length }), _): ApiQuery<RangeQuery>,
 ) -> Result<Response, ApiError> {
     check_range_length(length).map_err(|error| Reason::InvalidRequest.with_message(error))?;
     let certificate =
-        find_retained_state(&context, source, app_id, sequence, Duration::ZERO).await?;
-    let result = context.read_certified_blob(source, &certificate).await;
+        find_retained_state(&context, &origin, app_id, sequence, Duration::ZERO).await?;
+    let result = context
+        .read_certified_blob(origin.source, &certificate)
+        .await;
     let block = describe_expiry(&context, app_id, sequence, result).await?;
     let size = block.bytes.len() as u64;
 

@@ -11,6 +11,7 @@ use crate::blob_response::{
 use crate::context::GatewayContext;
 use crate::download::Download;
 use crate::error::{ApiError, ErrorBody, Reason};
+use crate::fair_share::RequestOrigin;
 use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
@@ -102,12 +103,12 @@ fn create_unfinished_error() -> ApiError {
 
 pub(super) async fn find_retained_state(
     context: &GatewayContext,
-    source: ConnectionOwner,
+    origin: &RequestOrigin,
     app_id: AppId,
     sequence: u64,
     wait: Duration,
 ) -> Result<Verified<Certificate>, ApiError> {
-    match context.find_state(source, app_id, sequence, wait).await {
+    match context.find_state(origin, app_id, sequence, wait).await {
         Err(error) => find_expired_state(context, app_id, sequence, error).await,
         result => result,
     }
@@ -201,16 +202,18 @@ pub async fn get_blob(
 )]
 pub async fn get_block(
     State(context): SharedContext,
-    Extension(source): Extension<ConnectionOwner>,
+    Extension(origin): Extension<RequestOrigin>,
     WithRejection(Path(StatePath { app_id, sequence }), _): ApiPath<StatePath>,
     WithRejection(Query(query), _): ApiQuery<WaitQuery>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     // Two steps, so that a client that polls for a future block reserves no blob memory.
     let certificate =
-        find_retained_state(&context, source, app_id, sequence, query.get_wait()?).await?;
+        find_retained_state(&context, &origin, app_id, sequence, query.get_wait()?).await?;
     let blob_id = certificate.subject.blob_id();
-    let result = context.read_certified_blob(source, &certificate).await;
+    let result = context
+        .read_certified_blob(origin.source, &certificate)
+        .await;
     let download = describe_expiry(&context, app_id, sequence, result).await?;
     let response = limit_cache_age(create_blob_response(&headers, blob_id, download));
     let certificate_hex = encode_certificate_hex(&context, &certificate);
@@ -261,12 +264,12 @@ pub async fn get_invalid_encoding_proof(
 )]
 pub async fn get_state(
     State(context): SharedContext,
-    Extension(source): Extension<ConnectionOwner>,
+    Extension(origin): Extension<RequestOrigin>,
     WithRejection(Path(StatePath { app_id, sequence }), _): ApiPath<StatePath>,
     WithRejection(Query(query), _): ApiQuery<WaitQuery>,
 ) -> Result<Response, ApiError> {
     let certificate =
-        find_retained_state(&context, source, app_id, sequence, query.get_wait()?).await?;
+        find_retained_state(&context, &origin, app_id, sequence, query.get_wait()?).await?;
     let state = describe_state_certificate(&context, &certificate)?;
     Ok(limit_cache_age(mark_immutable(state)))
 }

@@ -354,6 +354,14 @@ async fn writes_take_the_connections_of_waiting_reads() {
         reads.push(gateway.begin_request("GET", &path, "Accept: */*").await);
     }
     expect_error(gateway.get("/v1/apps"), 429, "overloaded").await;
+    // A browser's `EventSource` reconnects only after status 200.
+    expect_status(
+        gateway
+            .get("/v1/events")
+            .header("accept", "text/event-stream"),
+        200,
+    )
+    .await;
     expect_json(gateway.get("/health")).await;
 
     let mut uploads = Vec::new();
@@ -369,6 +377,43 @@ async fn writes_take_the_connections_of_waiting_reads() {
         let response = read_until_closed(upload).await;
         assert!(response.contains("HTTP/1.1 200"), "{response}");
     }
+}
+
+#[tokio::test]
+async fn the_followers_of_one_address_get_no_other_address_refused() {
+    let network = TestNetwork::start();
+    let options = "--app-dir apps/app-0 --max-connections 256 --trusted-proxy 127.0.0.1";
+    let gateway = network.start_gateway(options).await;
+    let padded_wait = format!(
+        "/v1/apps/{{app}}/states/0?wait=60s&padding={}",
+        "x".repeat(9000)
+    );
+    // They fill the limits on large heads, on waits and on followers.
+    let (stream_path, mut followers) = ("/v1/events?app_id={app}:0", Vec::new());
+    for (path, count) in [(&padded_wait[..], 64), (stream_path, 128)] {
+        let mut responses = FuturesUnordered::from_iter((0..count + 16).map(|_| {
+            gateway
+                .get(path)
+                .header("x-forwarded-for", "192.0.2.1")
+                .send()
+        }));
+        let mut streams = Vec::new();
+        while let response = responses.next().await.unwrap().unwrap()
+            && response.status() != 429
+        {
+            streams.push(response);
+        }
+        followers.push((responses, streams));
+    }
+
+    let stream = gateway.get(stream_path).send().await.unwrap();
+    assert_eq!(stream.status(), 200);
+    expect_error(
+        gateway.get(&padded_wait.replace("60s", "100ms")),
+        404,
+        "not_found",
+    )
+    .await;
 }
 
 #[tokio::test]
