@@ -1,6 +1,7 @@
 //! The file `device` reveals that a directory's block device was copied, which may have zeroed sectors.
 //! See journal/bugs/copied-segment-directory-is-not-verified.md.
 
+use crate::atomic_file::replace_file;
 use crate::disk::{BLOCK_BYTES, Disk};
 use crate::envelope::{seal_value, unseal_value};
 use crate::error::allow_missing;
@@ -35,15 +36,7 @@ pub(crate) fn record_device(disk: &dyn Disk) {
     if read_recorded_id(disk).is_ok_and(|recorded| recorded == Some(Some(device_id))) {
         return;
     }
-    let write_file = || {
-        let temporary_name = format!("{DEVICE_FILE}.tmp");
-        let mut file = disk.create_file(&temporary_name)?;
-        file.write_blocks(0, &[&seal_value(&device_id)])?;
-        file.sync_all()?;
-        disk.rename_file(&temporary_name, DEVICE_FILE)?;
-        disk.sync_directory()
-    };
-    if let Err(error) = write_file() {
+    if let Err(error) = replace_file(disk, DEVICE_FILE, &seal_value(&device_id)) {
         tracing::debug!(%error, "cannot record the device");
     }
 }

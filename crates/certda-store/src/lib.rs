@@ -5,6 +5,7 @@
 //! checkpoint writes out in one atomic batch, so a restart replays only the log's tail. All logic
 //! is above the [`Disk`] trait, and runs unchanged on a directory and on a [`MemoryDisk`].
 
+mod atomic_file;
 mod commit_marker;
 mod device_file;
 mod directories;

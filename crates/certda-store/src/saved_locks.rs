@@ -4,6 +4,7 @@
 //! and is no lock loss. Each new segment replaces a copy in `locks`, and a rebuild reads `saved-locks`.
 //! See journal/bugs/corrupt-index-is-lock-loss.md.
 
+use crate::atomic_file::replace_file;
 use crate::disk::{Changes, Disk, to_usize};
 use crate::envelope::{seal_value, unseal_value};
 use crate::error::{allow_missing, is_disk_full, is_transient};
@@ -17,10 +18,6 @@ use std::io;
 
 const SAVED_LOCKS_FILE: &str = "saved-locks";
 const COPY_FILE: &str = "locks";
-
-fn format_temporary_name(name: &str) -> String {
-    format!("{name}.tmp")
-}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct SavedLocks {
@@ -62,9 +59,8 @@ impl SavedLocks {
 
     /// Without space or a descriptor, it removes the previous copy, which may precede a lock loss.
     pub fn write_copy(&self, disk: &dyn Disk) -> io::Result<()> {
-        match self.replace_file(disk, COPY_FILE) {
+        match replace_file(disk, COPY_FILE, &seal_value(self)) {
             Err(error) if is_transient(&error) => {
-                allow_missing(disk.remove_file(&format_temporary_name(COPY_FILE)))?;
                 allow_missing(disk.remove_file(COPY_FILE))?;
                 disk.sync_directory()
             }
@@ -84,19 +80,9 @@ impl SavedLocks {
 
     /// After a failure, the rebuild uses the copy.
     pub fn write(&self, disk: &dyn Disk) {
-        if let Err(error) = self.replace_file(disk, SAVED_LOCKS_FILE) {
+        if let Err(error) = replace_file(disk, SAVED_LOCKS_FILE, &seal_value(self)) {
             tracing::error!(%error, "cannot save the locks of the corrupt index");
-            let _ = disk.remove_file(&format_temporary_name(SAVED_LOCKS_FILE));
         }
-    }
-
-    fn replace_file(&self, disk: &dyn Disk, name: &str) -> io::Result<()> {
-        let temporary_name = format_temporary_name(name);
-        let mut file = disk.create_file(&temporary_name)?;
-        file.write_blocks(0, &[&seal_value(self)])?;
-        file.sync_all()?;
-        disk.rename_file(&temporary_name, name)?;
-        disk.sync_directory()
     }
 
     /// Called once a checkpoint covers the whole log.

@@ -17,14 +17,14 @@ pub(crate) use marker::{LogStamp, check_marker_absent, is_directory_readable};
 pub(crate) use transfer::remove_temporary_files;
 
 use crate::device_file::has_device_changed;
-use crate::disk::{Disk, DiskFile, SegmentDirectory};
+use crate::disk::{BLOCK_BYTES, Disk, DiskFile, SegmentDirectory};
 use crate::error::{
     allow_missing, is_absent, is_read_only, is_transient, make_transient, repeat_after_error,
 };
 use crate::index::Index;
 use crate::log::SegmentId;
 use crate::log::segment::{SEGMENT_HEADER_BYTES, format_segment_name, parse_file_name};
-use crate::mark::{Mark, Owner};
+use crate::mark::{Mark, Owner, RESTORE_REASON};
 use crate::{DirectoryStatistics, Store};
 use marker::{is_directory_copied, read_marker};
 use parking_lot::{Mutex, RwLock};
@@ -150,13 +150,27 @@ impl SegmentFiles {
                 || (disk.as_deref()).is_some_and(|disk| {
                     is_directory_copied(disk).unwrap_or(true) || has_device_changed(disk)
                 });
-            let files = disk.and_then(|disk| repeat_after_error(|| list_moved_files(&*disk)).ok());
+            let files = (disk.as_deref())
+                .and_then(|disk| repeat_after_error(|| list_moved_files(disk)).ok());
             for (segment_id, salt) in files.unwrap_or_default() {
                 let is_current = match index.segments.get(&segment_id) {
                     Some(segment) => segment.salt == salt,
                     None => !index.is_dropped(segment_id, salt),
                 };
                 is_ahead |= is_current && segment_id >= index.progress.cursor.segment_id;
+                if is_current
+                    && segment_ids.contains(&segment_id)
+                    && !placements.contains_key(&segment_id)
+                    && (disk.as_deref())
+                        .is_some_and(|disk| self.is_restored_prefix(disk, segment_id, salt, index))
+                {
+                    // A transfer would otherwise replace the complete file with this one.
+                    mark.add_lock_loss(RESTORE_REASON);
+                    mark.save_lock_loss(&*self.data_disk)?;
+                    self.data_disk
+                        .remove_file(&format_segment_name(segment_id))?;
+                    segment_ids.remove(&segment_id);
+                }
                 if is_current && segment_ids.insert(segment_id) {
                     index.mark_moved(segment_id, salt);
                     if needs_verification {
@@ -178,6 +192,32 @@ impl SegmentFiles {
         }
         *self.placements.write() = placements;
         Ok(segment_ids)
+    }
+
+    /// Whether the data directory's copy of a segment ends before the file in `disk`, which was moved after its last write.
+    fn is_restored_prefix(
+        &self,
+        disk: &dyn Disk,
+        segment_id: SegmentId,
+        salt: u64,
+        index: &Index,
+    ) -> bool {
+        let compare_last_blocks = || {
+            let moved_file = disk.open_file(&format_moved_name(segment_id, salt))?;
+            let offset = moved_file.get_length()?.saturating_sub(BLOCK_BYTES as u64);
+            let own_file = self.data_disk.open_file(&format_segment_name(segment_id))?;
+            let count_used_bytes = |file: &dyn DiskFile| {
+                io::Result::Ok(
+                    file.read_range(offset, BLOCK_BYTES)?
+                        .iter()
+                        .rposition(|byte| *byte != 0),
+                )
+            };
+            io::Result::Ok(count_used_bytes(&*own_file)? < count_used_bytes(&*moved_file)?)
+        };
+        segment_id >= index.progress.cursor.segment_id
+            && index.segments.contains_key(&segment_id)
+            && compare_last_blocks().unwrap_or(false)
     }
 
     fn get_placement(&self, segment_id: SegmentId) -> Option<Placement> {

@@ -418,6 +418,29 @@ fn a_rollback_of_the_data_directory_by_a_segment_is_a_lock_loss() {
 }
 
 #[test]
+fn the_last_segment_of_a_restored_backup_does_not_replace_its_complete_copy() {
+    let (fixture, disk) = Fixture::in_memory(None);
+    let directory = create_directory(&fixture);
+    disk.set_segment_directories(vec![(directory.clone(), false)]);
+    let chain = create_chain(&fixture.network, 1, 3, 10_000);
+    let store = fixture.open_intact();
+    commit_blocks(&store, &chain[..1]);
+    let backup = disk.take_snapshot();
+    commit_blocks(&store, &chain[1..]);
+    drop(store);
+    run_transfers(&fixture.open_intact());
+    assert_eq!(count_segment_files(&directory), 1);
+    disk.restore_copy(&backup);
+    for _ in 0..2 {
+        let opened = fixture.open_store();
+        assert!(opened.lock_loss.is_some());
+        run_transfers(&opened.store);
+        assert!(list_unreadable(&opened.store, &chain).is_empty());
+        assert_eq!(opened.apps[&chain[0].header.app_id].next_sequence(), 3);
+    }
+}
+
+#[test]
 fn a_directory_of_an_earlier_data_directory_supplies_no_segment_of_the_new_one() {
     let (scenario, store) = Scenario::start();
     drop(store);
