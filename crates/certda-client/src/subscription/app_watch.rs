@@ -79,10 +79,6 @@ impl RecentStates {
         (self.certificates.last_key_value()).map_or(0, |(last, _)| last.saturating_add(1))
     }
 
-    fn is_recent(&self, sequence: u64) -> bool {
-        sequence.saturating_add(MAX_RECENT_STATE_COUNT) >= self.get_end_sequence()
-    }
-
     fn remove_below(&mut self, sequence: u64) {
         while let Some(first) = self.certificates.first_entry()
             && *first.key() < sequence
@@ -95,6 +91,11 @@ impl RecentStates {
 impl WatchedApp {
     pub fn get_end_sequence(&self) -> u64 {
         self.states.read().get_end_sequence()
+    }
+
+    /// Whether the state at `sequence` stays in memory after a read.
+    pub fn is_recent(&self, sequence: u64) -> bool {
+        sequence.saturating_add(MAX_RECENT_STATE_COUNT) >= self.get_end_sequence()
     }
 
     /// Returns whether `certificate` is above the known head.
@@ -250,7 +251,7 @@ impl AppWatch {
 
     async fn fetch_states(self, from: u64, count: u16) -> Result<StateRange, ReadError> {
         let (app, subscription) = (&self.app, &self.subscription);
-        let is_recent = app.states.read().is_recent(from);
+        let is_recent = app.is_recent(from);
         let is_gap = from > app.states.read().oldest_head_sequence;
         let (app_permits, shared_permits) = match (is_recent, is_gap) {
             (true, true) => (&app.permits.gap, &subscription.gap_permits),

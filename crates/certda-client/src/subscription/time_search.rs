@@ -38,7 +38,11 @@ impl AppWatch {
         since: Timestamp,
         end_sequence: u64,
     ) -> Result<u64, ReadError> {
-        let read_states = |from, count| self.read_states(from, count);
+        // A step of the search fills the gap up to the next state in memory, which the stream then delivers.
+        let read_states = |from, count| match self.app.is_recent(from) {
+            true => self.read_states(from, STATES_PER_READ),
+            false => self.read_states(from, count),
+        };
         let max_backdating = self.reader.get_max_backdating();
         search_states(since, max_backdating, end_sequence, read_states).await
     }

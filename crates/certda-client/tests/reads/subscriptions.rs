@@ -450,3 +450,18 @@ async fn the_checkpoint_advances_for_an_app_whose_follower_is_always_behind() {
     }
     assert!(start_time > since + 2 * TIMEOUT);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_starts_40_states_ago_takes_few_reads() {
+    let network = ScriptedNetwork::new(4);
+    let app_id = network.add_app().app_id();
+    for _ in 0..150 {
+        append_states(&network, app_id, 1);
+        sleep(Duration::from_secs(1)).await;
+    }
+    let (since, started_at) = (network.now() - Duration::from_secs(40), Instant::now());
+    let mut events = flatten_batches(network.create_reader().follow_all_states(since));
+    events.by_ref().take(40).count().await;
+    let round_trip_count = started_at.elapsed().div_duration_f64(ROUND_TRIP);
+    assert!(round_trip_count <= 12.0, "{round_trip_count} round trips");
+}
