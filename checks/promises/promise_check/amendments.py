@@ -28,6 +28,7 @@ class Committee:
     retention_ms: int | None
     changed_seats: tuple[int, ...]
     known_keys: frozenset[bytes]
+    has_new_admin: bool = False
 
 
 class Decoder(io.BytesIO):
@@ -65,7 +66,7 @@ def apply_amendment(previous: Committee, network_id: bytes, certified: bytes) ->
     if len(seats) > (count - 1) // 3 or any(a >= b for a, b in pairwise([*seats, count])):
         raise ValueError(f"the changed seats {seats} are not at most f ascending indexes")
     new_keys = [key for _, *keys in changes for key in keys]
-    if decoder.read_option_tag():
+    if has_new_admin := decoder.read_option_tag():
         new_keys.append(read_admin_change(decoder, network_id))
     known_keys = previous.known_keys.union(new_keys)
     if len(known_keys) != len(previous.known_keys) + len(new_keys):
@@ -78,7 +79,9 @@ def apply_amendment(previous: Committee, network_id: bytes, certified: bytes) ->
     vote_keys = list(previous.vote_keys)
     for seat, _, vote_key in changes:
         vote_keys[seat] = vote_key
-    return Committee(epoch, amendment_hash, tuple(vote_keys), retention_ms, seats, known_keys)
+    return Committee(
+        epoch, amendment_hash, tuple(vote_keys), retention_ms, seats, known_keys, has_new_admin
+    )
 
 
 def check_addresses(decoder: Decoder, validator_count: int) -> None:

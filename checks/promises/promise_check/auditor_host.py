@@ -4,7 +4,7 @@ import itertools
 import json
 import random
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 from .dishonest import BEHAVIORS, BLOB_SIZE, CHAIN_BEHAVIORS, LARGE_BLOB_BEHAVIOR, DishonestApps
 from .observer import Observer
@@ -29,6 +29,7 @@ HOLDER_PERIOD_MS = 10_000
 # The record holds every fragment, so only small blocks are sampled during the load.
 HOLDER_SAMPLE_COUNT = 5
 FINAL_HOLDER_SAMPLE_COUNT = 20
+READY_SAMPLE_COUNT = 50
 
 
 def sample_blob_ids(times_ms: dict[str, int], start_ms: int, end_ms: int, count: int) -> list[str]:
@@ -59,7 +60,12 @@ class AuditorHost:
         settings, apps, auditor = self._settings, self._settings.apps, self._auditor
         pool = ThreadPoolExecutor(MAX_THREAD_COUNT)
         settled_ms = settings.end_ms + settings.settle_seconds * 1000
-        tasks = [pool.submit(auditor.poll_states, settled_ms)]
+        claim_tasks: list[Future[None]] = []
+
+        def start_claim_sample(indexes: list[int]) -> None:
+            claim_tasks.append(pool.submit(self._sample_ready_validators, indexes))
+
+        tasks = [pool.submit(auditor.poll_states, settled_ms, start_claim_sample)]
         sleep_until(settings.start_ms)
         for observer, app_ids in (
             (auditor, settings.read_app_ids(apps.honest)),
@@ -81,6 +87,19 @@ class AuditorHost:
         wait_for_tasks(attacks)
         self._record_final_holders()
         wait_for_tasks(tasks + self._dishonest.read_tasks)
+        wait_for_tasks(claim_tasks)
+
+    def _sample_ready_validators(self, indexes: list[int]) -> None:
+        """Tests the claim of `ready` at once, before repair can make it true."""
+        now_ms, retention_ms = get_time_ms(), self._settings.retention_ms
+        blob_ids = sample_blob_ids(
+            self._small_block_auditor.head_times_ms,
+            now_ms - retention_ms,
+            now_ms - get_publication_limit_ms(retention_ms),
+            READY_SAMPLE_COUNT,
+        )
+        if indexes:
+            self._fragment_client.record_fragments("sample_fragment", blob_ids, indexes)
 
     def _record_final_holders(self) -> None:
         """A dishonest app may finish after the load. Its blobs get `settle_seconds` too."""

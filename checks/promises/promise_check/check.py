@@ -46,6 +46,7 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     liveness.check_replays,
     liveness.check_uptime,
     liveness.check_readiness,
+    liveness.check_early_readiness,
     liveness.check_disk_space,
     liveness.check_recovery,
     holders.check_holders,
@@ -61,6 +62,7 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     writer_changes.check_delegations,
     epochs.check_amendments,
     epochs.check_epoch_order,
+    epochs.check_admin_change,
     events.check_event_order,
     events.check_expired_events,
     events.check_event_delivery,
@@ -83,6 +85,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--network", type=Path, required=True, help="the latest network file")
     parser.add_argument("--faults", type=Path, required=True, help="the fault log")
+    parser.add_argument("--violations", type=Path, help="write all of them here, as JSON Lines")
     parser.add_argument(
         "--clock-error-ms",
         type=int,
@@ -100,6 +103,11 @@ def main() -> int:
         arguments.clock_error_ms,
     )
     results = {check.__name__: list(check(history)) for check in CHECKS}
+    if arguments.violations:
+        with arguments.violations.open("w") as output:
+            for name, violations in results.items():
+                for violation in violations:
+                    print(json.dumps({"check": name, **describe_violation(violation)}), file=output)
     report = summarize_history(history)
     report["violation_counts"] = {name: len(violations) for name, violations in results.items()}
     report["violation_examples"] = {

@@ -35,6 +35,8 @@ def count_outcomes(history: History) -> dict[str, int]:
         "grants after a revocation": ("grant", "ok"),
         "delegations": ("delegate", "ok"),
         "blocks refused for an ended key": ("ended_key_post", "key_replaced"),
+        "large blocks": ("large_post", "ok"),
+        "blocks of idle apps": ("idle_post", "ok"),
         "events": ("event", "ok"),
         "streams that their follower closed": ("follow", "ok"),
         "range proofs": ("get_range_proof", "ok"),

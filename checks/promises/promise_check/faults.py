@@ -11,13 +11,20 @@ from .records import Call
 # The only fault that is not injected: the hosting platform reports a machine as down.
 LOST_MACHINE_KIND = "lost_machine"
 REPLACED_OPERATOR_KIND = "replaced_operator"
-# A rotation names no validator, since it excuses nothing.
-AMENDMENT_KINDS = frozenset({REPLACED_OPERATOR_KIND, "rotated_key"})
+REPLACED_ADMIN_KIND = "replaced_admin"
+# The last two name no validator, since they excuse nothing.
+AMENDMENT_KINDS = frozenset({REPLACED_OPERATOR_KIND, REPLACED_ADMIN_KIND, "rotated_key"})
 DISK_LOSS_KINDS = frozenset(
-    {LOST_MACHINE_KIND, REPLACED_OPERATOR_KIND, "replaced_machine", "wiped_disk", "restored_backup"}
+    {
+        *(LOST_MACHINE_KIND, REPLACED_OPERATOR_KIND, "replaced_machine"),
+        *("wiped_disk", "restored_backup", "rollback"),
+    }
 )
 BYZANTINE_KIND = "byzantine"
-RESTART_KINDS = DISK_LOSS_KINDS | {"crash", "power_loss"}
+BIT_FLIP_KIND = "bit_flip"
+RESTART_KINDS = DISK_LOSS_KINDS | {"crash", "power_loss", "io_error"}
+# While one of these is active, the validator has a wrong clock or cannot sync.
+ABSTENTION_KINDS = frozenset({"clock_skew", "hung_disk", "io_error"})
 UNBOUNDED_MS = 2**62
 # How long after its start a validator with an injected disk loss can be part of an outage: 40 s
 # of abstention and a margin. A slower recovery is the product's own fault, and excuses nothing.

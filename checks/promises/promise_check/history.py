@@ -27,7 +27,9 @@ SWITCHOVER_POSTS = ("switchover_post", "contested_post", "stale_post")
 REVOCATION_POSTS = ("granted_post", "interrupted_post", "revoked_post", "revoked_blob")
 # With an app's latest key, during the next delegation, and with the key that it has ended.
 DELEGATION_POSTS = ("delegated_post", "handover_post", "ended_key_post")
-UNIQUE_POSTS = (*SWITCHOVER_POSTS, *REVOCATION_POSTS, *DELEGATION_POSTS)
+# Of the apps that pause for minutes. An `idle_rival_post` has a sequence that is long certified.
+OCCASIONAL_POSTS = ("large_post", "idle_post", "idle_rival_post")
+UNIQUE_POSTS = (*SWITCHOVER_POSTS, *REVOCATION_POSTS, *DELEGATION_POSTS, *OCCASIONAL_POSTS)
 BLOB_READS = ("get_block", "get_blob", "get_by_certificate", "replay_block")
 StateKey = tuple[str, int]
 # How far the clocks of the recording hosts and of the fault log may differ.

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from .artifacts import INVALID_ENCODING_SUBJECT, Certificate
 from .codec import Codec
-from .faults import RESTART_KINDS, Fault
+from .faults import BIT_FLIP_KIND, RESTART_KINDS, UNBOUNDED_MS, Fault, find_state_time
 from .history import CLOCK_ERROR_MS, History, Violation
 from .liveness import find_recovery_time
 from .records import RECOVERY_LIMIT_MS, Call, get_publication_limit_ms
@@ -94,10 +94,24 @@ def check_holders(history: History) -> Iterator[Violation]:
             yield Violation(message, count.post)
 
 
-def get_repair_deadline_ms(fault: Fault, recovery_ms: int, certified_ms: int, limit_ms: int) -> int:
+@dataclass(frozen=True)
+class Recovery:
+    """After `fault`, the first report of `ready`, and the first with an empty backlog too."""
+
+    fault: Fault
+    ready_ms: int
+    recovered_ms: int
+
+
+def get_repair_deadline_ms(recovery: Recovery, certified_ms: int, limit_ms: int) -> int:
     """Returns when a validator must hold a blob again. A claim of `ready` only advances that."""
-    is_claimed = fault.kind in RESTART_KINDS and certified_ms + limit_ms < fault.start_ms
-    return min(fault.end_ms + RECOVERY_LIMIT_MS, recovery_ms + (0 if is_claimed else limit_ms))
+    fault = recovery.fault
+    if fault.kind == BIT_FLIP_KIND:
+        # The sample itself may be the first read of a damaged record.
+        return UNBOUNDED_MS if certified_ms < fault.start_ms else 0
+    is_claimed = fault.kind in RESTART_KINDS and certified_ms + limit_ms < fault.end_ms
+    deadline_ms = recovery.ready_ms if is_claimed else recovery.recovered_ms + limit_ms
+    return min(fault.end_ms + RECOVERY_LIMIT_MS, deadline_ms)
 
 
 def find_required_samples(history: History) -> Iterator[tuple[Call, bool]]:
@@ -107,7 +121,9 @@ def find_required_samples(history: History) -> Iterator[tuple[Call, bool]]:
     recoveries = defaultdict(list)
     for fault in history.faults:
         for index in fault.validators:
-            recoveries[index].append((fault, find_recovery_time(history, index, fault.end_ms)))
+            ready_ms = find_state_time(history.statuses, index, fault.end_ms, "R")
+            recovered_ms = find_recovery_time(history, index, fault.end_ms)
+            recoveries[index].append(Recovery(fault, ready_ms, recovered_ms))
     rounds: dict[tuple[int, str], list[Call]] = defaultdict(list)
     for call in history.get_calls("sample_fragment"):
         rounds[call.scheduled_ms, call.blob_id].append(call)
@@ -128,9 +144,9 @@ def find_required_samples(history: History) -> Iterator[tuple[Call, bool]]:
         byzantine_validators = history.get_byzantine_validators(end_ms)
         for call in calls:
             deadlines_ms = [
-                get_repair_deadline_ms(fault, recovery_ms, certified_ms, limit_ms)
-                for fault, recovery_ms in recoveries[call.validator_index]
-                if fault.start_ms <= end_ms
+                get_repair_deadline_ms(recovery, certified_ms, limit_ms)
+                for recovery in recoveries[call.validator_index]
+                if recovery.fault.start_ms <= end_ms
             ]
             is_due = call.start_ms >= max([start_ms + limit_ms, *deadlines_ms])
             if is_due and call.validator_index not in byzantine_validators:

@@ -5,8 +5,16 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
-from .faults import LOST_MACHINE_KIND, RESTART_KINDS, Fault, Interval, find_state_time
-from .history import BLOB_READS, CLOCK_ERROR_MS, POSTS, History, Violation
+from .faults import (
+    BIT_FLIP_KIND,
+    DISK_LOSS_KINDS,
+    LOST_MACHINE_KIND,
+    RESTART_KINDS,
+    Fault,
+    Interval,
+    find_state_time,
+)
+from .history import BLOB_READS, CLOCK_ERROR_MS, OCCASIONAL_POSTS, POSTS, History, Violation
 from .pending import is_audit_correct, may_be_pending
 from .records import RECOVERY_LIMIT_MS, REPLAY_BLOCK_COUNT, RETRYABLE_OUTCOMES, Call
 from .safety import PROBE_OUTCOMES
@@ -14,8 +22,8 @@ from .safety import PROBE_OUTCOMES
 WRITE_LIMIT_MS = 10_000
 RESUMPTION_LIMIT_MS = 5_000
 UNREACHABLE_LIMIT_MS = 10_000
-# From an amendment's certificate to the last running validator's entry into its epoch.
-EPOCH_ENTRY_LIMIT_MS = 10_000
+# In units of the retention, by when a segment with a damaged record has been deleted.
+MAX_DAMAGE_AGE = 1.2
 # How long a validator may still report a full disk after the fault has freed the space.
 FULL_DISK_LIMIT_MS = 30_000
 # A block that expires this soon after the end of the run may expire before its final read.
@@ -138,7 +146,7 @@ def check_retrieval(history: History) -> Iterator[Violation]:
     faults_end_ms = max((fault.end_ms for fault in injected_faults), default=0)
     run_end_ms = max([faults_end_ms, *(write.end_ms for write in history.writes)])
     other_posts = history.get_calls(
-        "overload_state", "switchover_post", "granted_post", "delegated_post"
+        "overload_state", "switchover_post", "granted_post", "delegated_post", *OCCASIONAL_POSTS
     )
     for write in *history.writes, *filter(history.get_certificate, other_posts):
         blob_id = history.certificates[write.artifact].blob_id
@@ -151,7 +159,7 @@ def check_retrieval(history: History) -> Iterator[Violation]:
 
 
 def check_read_availability(history: History) -> Iterator[Violation]:
-    """While at most f validators are faulty, no read is unavailable, except of an expired id."""
+    """While at most f validators are faulty, no read is refused. An expired id may time out."""
     lookups = "get_head", "get_state", "get_range_proof", "replay", "availability"
     for read in history.get_calls(*BLOB_READS, *lookups):
         if any(
@@ -165,6 +173,8 @@ def check_read_availability(history: History) -> Iterator[Violation]:
         elif read.operation == "availability":
             if not is_audit_correct(history, read):
                 yield Violation("the audit has a finding that is not permitted", read)
+        elif read.outcome == "overloaded":
+            yield Violation("refused at the nominal load", read)
         elif read.outcome in ("unavailable", "connection_error"):
             # An id has no timestamp, so after expiry it needs a quorum's denials.
             expiry_ms = history.blob_expiry_ms.get(history.find_blob_id(read), 0)
@@ -241,20 +251,15 @@ def check_uptime(history: History) -> Iterator[Violation]:
                 failures = []
 
 
-def list_retention_increases(history: History) -> Iterator[Interval]:
-    """Yields the intervals in which validators enter an epoch with a longer retention."""
-    retention_ms = history.retention_ms
-    for fault in sorted(history.faults, key=lambda fault: fault.start_ms):
-        if fault.retention_seconds * 1000 > retention_ms:
-            yield Interval(fault.start_ms, fault.end_ms + EPOCH_ENTRY_LIMIT_MS)
-        retention_ms = fault.retention_seconds * 1000 or retention_ms
-
-
 def check_readiness(history: History) -> Iterator[Violation]:
-    """An honest validator leaves `ready` only by a restart, or briefly for a longer retention."""
-    increases = list(list_retention_increases(history))
+    """An honest validator leaves `ready` only by a restart, or to repair a bit flip."""
     for index in range(history.network.validator_count):
         restarts = history.get_fault_intervals(index, RESTART_KINDS)
+        # A read or the scrub finds a damaged record at any time before its deletion.
+        damages = [
+            Interval(item.start_ms, item.end_ms + int(MAX_DAMAGE_AGE * history.retention_ms))
+            for item in history.get_fault_intervals(index, {BIT_FLIP_KIND})
+        ]
         answers = [status for status in history.statuses if status.detail[index] != "-"]
         for earlier, later in pairwise(answers):
             if earlier.detail[index] != "R" or later.detail[index] == "R":
@@ -264,10 +269,21 @@ def check_readiness(history: History) -> Iterator[Violation]:
             if any(item.overlaps_range(earlier.start_ms, later.end_ms) for item in restarts):
                 continue
             ready_ms = find_state_time(history.statuses, index, later.start_ms, "R")
-            if not any(item.overlaps_range(earlier.start_ms, later.end_ms) for item in increases):
+            if not any(item.overlaps_range(earlier.start_ms, later.end_ms) for item in damages):
                 yield Violation(f"validator {index} left `ready` without a restart", later)
             elif ready_ms - later.start_ms > RECOVERY_LIMIT_MS:
-                yield Violation(f"validator {index} was late after a longer retention", later)
+                yield Violation(f"validator {index} was late after a bit flip", later)
+
+
+def check_early_readiness(history: History) -> Iterator[Violation]:
+    """After a disk loss, a validator claims to vote or to be `ready` only after its abstention."""
+    for fault in history.faults:
+        if fault.kind not in DISK_LOSS_KINDS:
+            continue
+        earliest_ms = fault.undo_ms + history.network.abstention_ms - CLOCK_ERROR_MS
+        for index in set(fault.validators) - history.get_byzantine_validators(earliest_ms):
+            if find_state_time(history.statuses, index, fault.end_ms, "rR") < earliest_ms:
+                yield Violation(f"validator {index} left `catching_up` too early after {fault}")
 
 
 def check_disk_space(history: History) -> Iterator[Violation]:

@@ -5,20 +5,23 @@ import shutil
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
+from .admin import Admin
 from .delegation import DelegatingApp
 from .failover import FailoverApp
 from .follower import Follower
 from .gateway import Gateway
 from .observer import Observer
+from .occasional import post_around_idle_period, post_large_blocks
 from .overload import OverloadApp
 from .reader import Reader
 from .records import ALL_APPS_STREAM, EVENT_LIMIT_MS, CallLog, sleep_until
 from .relay import Relay
 from .revocation import RevokedApp
 from .settings import MAX_THREAD_COUNT, SMALL_BLOCK_SIZE, Settings, wait_for_tasks
-from .switchover import SwitchoverApp
+from .switchover import SwitchoverApp, create_skew_prefix
 from .writer import PERIOD_MS, Writer
 
 TWO_STEP_APP_INTERVAL = 10
@@ -50,18 +53,22 @@ class LoadHost:
         network_file: Path,
         *options: str,
         prepare_start: Callable[[], None] | None = None,
+        prefix: Sequence[str] = (),
     ) -> Gateway:
         directory = self._settings.work_directory
-        command = [self._settings.certda, "gateway", f"--network={network_file}", "--json"]
+        command = [*prefix, self._settings.certda, "gateway", f"--network={network_file}", "--json"]
         command += [f"--state-dir={directory}/{name}-state", *options]
         gateway = Gateway(name, command, self._next_port, directory, self._log, prepare_start)
         self._gateways.callback(gateway.stop_process)
         self._next_port += 1
         return gateway
 
-    def _start_write_gateway(self, name: str, app_indexes: Sequence[int]) -> Gateway:
-        options = [f"--app-dir={self._settings.get_app_directory(index)}" for index in app_indexes]
-        return self._start_gateway(name, self._settings.network_file, *options)
+    def _start_write_gateway(
+        self, name: str, app_indexes: Sequence[int], *options: str, prefix: Sequence[str] = ()
+    ) -> Gateway:
+        settings = self._settings
+        options += tuple(f"--app-dir={settings.get_app_directory(index)}" for index in app_indexes)
+        return self._start_gateway(name, settings.network_file, *options, prefix=prefix)
 
     def _create_writer(self, gateway: Gateway, app_index: int, block_size: int) -> Writer:
         settings = self._settings
@@ -115,10 +122,17 @@ class LoadHost:
             )
 
     def record_app_faults(self) -> None:
-        """Runs the apps that change their gateway or key, exceed their quota or are revoked."""
-        apps = [self._create_failover_app(), *self._create_overload_apps()]
-        apps += [self._create_switchover_app(), self._create_revoked_app()]
-        apps.append(self._create_delegating_app())
+        """Runs the apps that change their gateway or key, exceed a quota, idle or are revoked."""
+        apps: list[Callable[[], object]] = [
+            self._create_failover_app(),
+            *self._create_overload_apps(),
+        ]
+        apps.append(self._create_switchover_app("switchover", self._settings.apps.switchover))
+        apps.append(
+            self._create_switchover_app("skewed", self._settings.apps.skewed, create_skew_prefix())
+        )
+        apps += [self._create_revoked_app(), self._create_delegating_app()]
+        apps += [self._create_fast_quorum_app(), *self._create_occasional_apps()]
         wait_for_tasks([self._pool.submit(app) for app in apps])
         sleep_until(self._settings.end_ms)
         self._reader.read_all_unexpired()
@@ -130,9 +144,31 @@ class LoadHost:
         writer.reads_own_head = True
         return FailoverApp(writer, relays, self._settings.network, self._log).post_blocks
 
-    def _create_switchover_app(self) -> Callable[[], None]:
-        indexes = self._settings.apps.switchover
-        gateways = [self._start_write_gateway(f"switchover-{item}", indexes) for item in range(2)]
+    def _create_fast_quorum_app(self) -> Callable[[], object]:
+        network, indexes = self._settings.network, self._settings.apps.fast_quorum
+        option = f"--fast-quorum={network.validator_count - network.fault_bound}"
+        gateway = self._start_write_gateway("fast-quorum", indexes, option)
+        writer = self._create_writer(gateway, indexes[0], SMALL_BLOCK_SIZE)
+        writer.reads_own_head = True
+        return writer.post_blocks
+
+    def _create_occasional_apps(self) -> Iterator[Callable[[], None]]:
+        apps, network = self._settings.apps, self._settings.network
+        gateway = self._start_write_gateway("occasional", [*apps.large_block, *apps.idle])
+        writer = self._create_writer(gateway, apps.large_block[0], network.max_blob_bytes)
+        yield partial(post_large_blocks, writer)
+        for position, index in enumerate(apps.idle):
+            writer = self._create_writer(gateway, index, SMALL_BLOCK_SIZE)
+            yield partial(post_around_idle_period, writer, position)
+
+    def _create_switchover_app(
+        self, name: str, indexes: range, prefix: Sequence[str] = ()
+    ) -> Callable[[], None]:
+        """`prefix` precedes the command of the second gateway."""
+        gateways = [
+            self._start_write_gateway(f"{name}-0", indexes),
+            self._start_write_gateway(f"{name}-1", indexes, prefix=prefix),
+        ]
         writers = [self._create_writer(item, indexes[0], SMALL_BLOCK_SIZE) for item in gateways]
         return SwitchoverApp(writers[0], writers[1]).post_blocks
 
@@ -140,10 +176,9 @@ class LoadHost:
         settings, indexes = self._settings, self._settings.apps.revoked
         gateway = self._start_write_gateway("revoked", indexes)
         writer = self._create_writer(gateway, indexes[0], SMALL_BLOCK_SIZE)
-        admin = Observer([settings.certda, *settings.options], self._log)
-        key_file = settings.network_directory / "admin.key"
+        admin = Admin(settings, self._log)
         grant_file = settings.work_directory / "grant.toml"
-        return RevokedApp(writer, admin, key_file, grant_file).post_blocks
+        return RevokedApp(writer, admin, grant_file).post_blocks
 
     def _create_delegating_app(self) -> Callable[[], None]:
         settings, index = self._settings, self._settings.apps.delegating[0]

@@ -56,6 +56,11 @@ class Network:
     def fault_bound(self) -> int:
         return (self.validator_count - 1) // 3
 
+    @property
+    def abstention_ms(self) -> int:
+        """How long a validator that lost its locks does not vote."""
+        return self.vote_window_ms + 2 * self.clock_allowance_ms
+
     def get_retention_ms(self) -> int:
         if self.retention_ms is None:
             raise ValueError("the network file has no retention, which this check requires")

@@ -6,6 +6,7 @@ import subprocess
 import tarfile
 import tempfile
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
@@ -52,19 +53,24 @@ class Observer:
             time.sleep(RETRY_DELAY_SECONDS)
         return None
 
-    def poll_states(self, end_ms: int) -> None:
+    def poll_states(self, end_ms: int, on_ready: Callable[[list[int]], object]) -> None:
         """Logs one letter for each validator, with `-` for an unreachable one.
 
         The `backlog` call has `R` only for a validator that is ready and has nothing to repair.
         The `memory` call has each resident size in MiB, which thus outlives a lost machine.
         A `full_disk` call names one validator that reported that problem.
         A `recovery` call has what the validators that are not ready wait for, by their indexes.
+        `on_ready` gets the indexes of those that have become ready since the previous poll.
         """
+        previous_states = ""
         while get_time_ms() < end_ms:
             call = Call("status")
             reports = json.loads(self.run_command(call, "status", "--timeout", "2s") or "[]")
             call.detail = "".join(STATE_LETTERS.get(report["state"], "-") for report in reports)
             self.log.append_call(call)
+            changes = enumerate(zip(previous_states, call.detail, strict=False))
+            on_ready([index for index, (earlier, later) in changes if earlier != later == "R"])
+            previous_states = call.detail
             letters = "".join(
                 "R" if report["state"] == "ready" and not report["repair_backlog"] else "-"
                 for report in reports

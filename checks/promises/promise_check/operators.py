@@ -10,14 +10,17 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from .records import RECOVERY_LIMIT_MS
+from .records import RECOVERY_LIMIT_MS, get_time_ms
 
 CONCURRENT_APPROVAL_COUNT = 8
 # A validator delays its approval while more than f seats would be changed or not `ready`.
 APPROVAL_TIMEOUT_MS = RECOVERY_LIMIT_MS
-CERTIFICATION_TIMEOUT_SECONDS = 30
+CERTIFICATION_TIMEOUT_MS = 30_000
+POLL_INTERVAL_SECONDS = 0.5
 
 Command = Sequence[str | Path]
+# The command that runs certda on a validator's host, and that validator's configuration file.
+Operator = tuple[Command, Path]
 
 
 def run_certda(certda: Command, *arguments: str | Path) -> dict[str, Any]:
@@ -26,41 +29,39 @@ def run_certda(certda: Command, *arguments: str | Path) -> dict[str, Any]:
     return result
 
 
-def change_seat_keys(
-    certda: Command,
-    seat: int,
-    key_file: Path,
-    operators: Sequence[tuple[Command, Path]],
-    retention_seconds: int = 0,
-) -> None:
-    """Creates `key_file`, and returns once its amendment is certified. Every approval must succeed.
+def create_seat_keys(certda: Command, seat: int, key_file: Path, public_file: Path) -> None:
+    outputs = f"--output={key_file}", f"--public-output={public_file}"
+    run_certda(certda, "keygen", "validator", f"--seat={seat}", *outputs)
 
-    `certda` runs the program with `--network`. Each of `operators` is the command that runs the
-    program on a validator's host, and that validator's configuration file.
-    A `retention_seconds` of 0 keeps the retention.
-    """
-    with tempfile.TemporaryDirectory() as directory:
-        public_file, draft_file = Path(directory, "seat.toml"), Path(directory, "draft.toml")
-        outputs = f"--output={key_file}", f"--public-output={public_file}"
-        run_certda(certda, "keygen", "validator", f"--seat={seat}", *outputs)
-        options = [f"--validator={public_file}", f"--output={draft_file}"]
-        if retention_seconds:
-            options.append(f"--retention={retention_seconds}s")
-        draft_hash = run_certda(certda, "network", "amend", *options)["amendment_hash"]
 
-        def approve_draft(operator: tuple[Command, Path]) -> None:
-            command, configuration_file = operator
-            options = f"--hash={draft_hash}", f"--timeout={APPROVAL_TIMEOUT_MS}ms"
-            arguments = draft_file, f"--config={configuration_file}", *options
-            run_certda(command, "network", "approve", *arguments)
+def draft_amendment(certda: Command, draft_file: Path, *options: str) -> str:
+    """Returns the amendment's hash."""
+    result = run_certda(certda, "network", "amend", *options, f"--output={draft_file}")
+    return str(result["amendment_hash"])
 
-        with ThreadPoolExecutor(CONCURRENT_APPROVAL_COUNT) as pool:
-            list(pool.map(approve_draft, operators))
-    deadline = time.monotonic() + CERTIFICATION_TIMEOUT_SECONDS
+
+def approve_draft(operators: Sequence[Operator], draft_file: Path, draft_hash: str) -> None:
+    """Every approval must succeed."""
+
+    def run_approval(operator: Operator) -> None:
+        command, configuration_file = operator
+        options = f"--hash={draft_hash}", f"--timeout={APPROVAL_TIMEOUT_MS}ms"
+        arguments = draft_file, f"--config={configuration_file}", *options
+        run_certda(command, "network", "approve", *arguments)
+
+    with ThreadPoolExecutor(CONCURRENT_APPROVAL_COUNT) as pool:
+        list(pool.map(run_approval, operators))
+
+
+def wait_for_amendment(certda: Command, draft_hash: str, timeout_ms: int) -> int:
+    """Updates the network file. Returns when the last poll that saw the previous epoch began."""
+    start_ms = poll_ms = previous_poll_ms = get_time_ms()
     while run_certda(certda, "network", "update")["amendment_hash"] != draft_hash:
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"amendment {draft_hash} is not certified after all approvals")
-        time.sleep(0.2)
+        if get_time_ms() > start_ms + timeout_ms:
+            raise TimeoutError(f"amendment {draft_hash} is not certified after {timeout_ms} ms")
+        time.sleep(POLL_INTERVAL_SECONDS)
+        previous_poll_ms, poll_ms = poll_ms, get_time_ms()
+    return previous_poll_ms
 
 
 def main() -> None:
@@ -73,7 +74,12 @@ def main() -> None:
     arguments = parser.parse_args()
     operators = [([arguments.certda], path) for path in arguments.configurations]
     certda = [arguments.certda, f"--network={arguments.network}"]
-    change_seat_keys(certda, arguments.seat, arguments.key_output, operators)
+    with tempfile.TemporaryDirectory() as directory:
+        public_file, draft_file = Path(directory, "seat.toml"), Path(directory, "draft.toml")
+        create_seat_keys(certda, arguments.seat, arguments.key_output, public_file)
+        draft_hash = draft_amendment(certda, draft_file, f"--validator={public_file}")
+        approve_draft(operators, draft_file, draft_hash)
+    wait_for_amendment(certda, draft_hash, CERTIFICATION_TIMEOUT_MS)
 
 
 if __name__ == "__main__":

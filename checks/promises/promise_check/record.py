@@ -48,9 +48,14 @@ def main() -> None:
         help="offsets from the start at which two more apps exceed their quotas",
     )
     parser.add_argument("--overload-duration-seconds", type=int, default=60)
+    parser.add_argument(
+        "--admin-change-seconds",
+        type=int,
+        help="the offset from the start at which an amendment for next-admin.key is drafted",
+    )
     parser.add_argument("--host-count", type=int, default=1, help="load hosts")
     parser.add_argument("--block-size", type=int, default=512 * 1024)
-    parser.add_argument("--port", type=int, default=3100, help="the first of eight loopback ports")
+    parser.add_argument("--port", type=int, default=3100, help="the first of 12 loopback ports")
     parser.add_argument("--start-ms", type=int, required=True, help="Unix time of the first write")
     parser.add_argument("--duration-seconds", type=int, required=True)
     parser.add_argument(

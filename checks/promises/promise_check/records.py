@@ -28,6 +28,7 @@ ALL_APPS_STREAM = "all_apps"
 ARRIVAL_MARGIN_MS = 500
 # `synchronize` waits this long before it takes the app over.
 SYNCHRONIZATION_DELAY_MS = 1_000
+_MONOTONIC_OFFSET_NS = time.time_ns() - time.monotonic_ns()
 
 
 def get_publication_limit_ms(retention_ms: int) -> int:
@@ -86,7 +87,8 @@ def read_calls(path: Path) -> Iterator[Call]:
 
 
 def get_time_ms() -> int:
-    return time.time_ns() // 1_000_000
+    """Returns the Unix time, without the steps of the clock since this process started."""
+    return (time.monotonic_ns() + _MONOTONIC_OFFSET_NS) // 1_000_000
 
 
 def sleep_until(time_ms: int) -> None:

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from .observer import Observer
+from .admin import Admin
 from .records import Call, get_time_ms, sleep_until
 from .writer import DRAIN_TIMEOUT_MS, PERIOD_MS, Writer
 
@@ -22,8 +22,7 @@ MAX_INTERRUPTED_PAUSE_SECONDS = 0.1
 @dataclass
 class RevokedApp:
     writer: Writer
-    admin: Observer
-    admin_key_file: Path
+    admin: Admin
     grant_file: Path
     _next_sequence: int = 0
     # The block at `_next_sequence` whose outcome is unknown, which the app repeats.
@@ -36,6 +35,8 @@ class RevokedApp:
         for has_writes_in_flight, duration_ms in itertools.cycle(REVOCATIONS):
             if not self._post_granted_blocks() or get_time_ms() + duration_ms >= writer.end_ms:
                 return
+            if not self.admin.prepare_revocation(writer.app_id, duration_ms):
+                continue
             if not self._revoke_app(has_writes_in_flight):
                 return
             end_ms = get_time_ms() + duration_ms
@@ -59,7 +60,7 @@ class RevokedApp:
         return self.writer.create_unique_block(operation, self._next_sequence)
 
     def _revoke_app(self, has_writes_in_flight: bool) -> bool:
-        options = f"--admin-key={self.admin_key_file}", f"--app-id={self.writer.app_id}"
+        options = f"--admin-key={self.admin.key_file}", f"--app-id={self.writer.app_id}"
         with ThreadPoolExecutor(1) as pool:
             revocation = pool.submit(self._retry_command, "revoke", "app", "revoke", *options)
             while has_writes_in_flight and not revocation.done() and not self._unacknowledged:
@@ -83,8 +84,8 @@ class RevokedApp:
 
     def _grant_app(self) -> bool:
         call = Call("sign_grant")
-        options = f"--admin-key={self.admin_key_file}", f"--app-id={self.writer.app_id}"
-        output = self.admin.run_command(
+        options = f"--admin-key={self.admin.key_file}", f"--app-id={self.writer.app_id}"
+        output = self.admin.observer.run_command(
             call, "app", "grant", *options, "--label=readmitted", f"--output={self.grant_file}"
         )
         if call.outcome != "ok":
@@ -98,4 +99,4 @@ class RevokedApp:
             Call(operation, app_id=self.writer.app_id),
             self.writer.end_ms + DRAIN_TIMEOUT_MS,
         )
-        return self.admin.retry_command(call, end_ms, *arguments) is not None
+        return self.admin.observer.retry_command(call, end_ms, *arguments) is not None

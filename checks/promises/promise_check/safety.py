@@ -2,7 +2,7 @@
 
 import json
 import random
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
@@ -10,7 +10,7 @@ from functools import partial
 
 from .artifacts import EQUIVOCATION_FILE, Certificate, Verifier
 from .codec import Codec
-from .faults import DISK_LOSS_KINDS
+from .faults import ABSTENTION_KINDS, DISK_LOSS_KINDS
 from .history import (
     BLOB_READS,
     CLOCK_ERROR_MS,
@@ -200,21 +200,26 @@ def check_heads(history: History) -> Iterator[Violation]:
 
 
 def check_abstentions(history: History) -> Iterator[Violation]:
-    """A validator does not vote with a wrong clock (S4), or before its full pass (S10)."""
+    """No vote without a sync (S2), with a wrong clock (S4), or before the full pass (S10)."""
     network = history.network
+    # In the order of the calls' ends.
+    entries = list(history.certificate_calls.items())
     for fault in history.faults:
         if fault.kind in DISK_LOSS_KINDS:
-            end_ms = fault.undo_ms + network.vote_window_ms + 2 * network.clock_allowance_ms
-        elif fault.kind == "clock_skew":
+            end_ms = fault.undo_ms + network.abstention_ms
+        elif fault.kind in ABSTENTION_KINDS:
             end_ms = fault.undo_ms
         else:
             continue
         start_ms, end_ms = fault.active_ms + CLOCK_ERROR_MS, end_ms - CLOCK_ERROR_MS
         honest_validators = set(fault.validators) - history.get_byzantine_validators(end_ms)
         mask = sum(1 << index for index in honest_validators)
-        for certificate, call in history.certificate_calls.items():
-            is_during_fault = certificate.timestamp_ms > start_ms and call.end_ms < end_ms
-            if is_during_fault and certificate.signers & mask:
+        first_index, end_index = (
+            bisect_left(entries, time_ms, key=lambda entry: entry[1].end_ms)
+            for time_ms in (start_ms - network.abstention_ms, end_ms)
+        )
+        for certificate, call in entries[first_index:end_index]:
+            if certificate.timestamp_ms > start_ms and certificate.signers & mask:
                 yield Violation(f"signed by a validator of {fault}", call)
 
 

@@ -15,6 +15,7 @@ MAX_THREAD_COUNT = 1024
 DISHONEST_APPS_PER_CHAIN_ATTACK = 4
 ABANDONING_APP_COUNT = 3
 SETTLE_SECONDS = 30
+IDLE_APP_COUNT = 6
 
 
 @dataclass(frozen=True)
@@ -30,15 +31,20 @@ class AppIndexes:
     switchover: range
     delegating: range
     revoked: range
+    skewed: range
+    fast_quorum: range
+    large_block: range
+    idle: range
+    dropped_grant: range
 
 
 def assign_apps(
     app_count: int, dishonest_count: int, large_blob_count: int, host_count: int, overloads: int
 ) -> AppIndexes:
-    """The network needs `revoked.stop` apps."""
+    """The network needs `dropped_grant.stop` apps."""
     counts = [app_count, dishonest_count, large_blob_count, host_count]
     counts += [dishonest_count // DISHONEST_APPS_PER_CHAIN_ATTACK, ABANDONING_APP_COUNT]
-    counts += [1, 2 * overloads, 1, 1, 1]
+    counts += [1, 2 * overloads, 1, 1, 1, 1, 1, 1, IDLE_APP_COUNT, 1]
     bounds = itertools.pairwise(itertools.accumulate(counts, initial=0))
     return AppIndexes(*itertools.starmap(range, bounds))
 
@@ -62,6 +68,7 @@ class Settings:
     large_blob_size: str
     overload_seconds: list[int]
     overload_duration_seconds: int
+    admin_change_seconds: int | None
 
     def __post_init__(self) -> None:
         self.latest_network_file = self.network_directory / "network.toml"

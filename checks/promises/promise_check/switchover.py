@@ -2,7 +2,9 @@
 
 import itertools
 import math
+import os
 import random
+import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +18,19 @@ WINDOW_SIZE = 4
 MAX_RACE_DELAY_MS = 200
 # The offset of the state root in a state certificate file, in hex.
 STATE_ROOT_RANGE = slice(2 * 145, 2 * 177)
+# Within the 10 s by which two correct clocks may differ.
+GATEWAY_CLOCK_OFFSET_SECONDS = -8
+FAKETIME_LIBRARY = "/usr/$LIB/faketime/libfaketimeMT.so.1"
+
+
+def create_skew_prefix() -> list[str]:
+    """Returns a prefix that gives a command a wrong clock. `faketime` itself would fork."""
+    prefix = ["env", f"LD_PRELOAD={os.environ.get('FAKETIME_LIBRARY', FAKETIME_LIBRARY)}"]
+    prefix += [f"FAKETIME={GATEWAY_CLOCK_OFFSET_SECONDS}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+    start_seconds = int(time.time())
+    if int(subprocess.check_output([*prefix, "date", "+%s"])) >= start_seconds:
+        raise RuntimeError(f"{prefix} does not change the clock: install libfaketime")
+    return prefix
 
 
 def draw_race_delay_ms() -> float:

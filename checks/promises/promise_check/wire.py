@@ -52,21 +52,26 @@ class FragmentClient:
     # By address, the epoch that its validator has stated last.
     _epochs: dict[str, int] = field(default_factory=dict)
 
-    def record_fragments(self, operation: str, blob_ids: list[str]) -> None:
-        """Asks every validator for each blob, and then for each proof that a response names.
+    def record_fragments(
+        self, operation: str, blob_ids: list[str], indexes: Sequence[int] = ()
+    ) -> None:
+        """Asks validators for each blob, and then for each proof that a response names.
 
-        All calls of one such round have the same `scheduled_ms`.
+        Without `indexes` it asks all. All calls of one such round have the same `scheduled_ms`.
         """
         template = Call(operation, scheduled_ms=get_time_ms())
+        calls = [
+            replace(template, validator_index=index)
+            for index in indexes or range(len(self.addresses))
+        ]
         proof_blob_ids = {
             payload.removeprefix(INVALID_ENCODING_PREFIX)[PROOF_BLOB_ID_RANGE].hex()
-            for payload in self._query_validators(template, blob_ids)
+            for payload in self._query_validators(calls, blob_ids)
             if payload.startswith(INVALID_ENCODING_PREFIX)
         }
-        self._query_validators(template, [item for item in proof_blob_ids if len(item) == 64])
+        self._query_validators(calls, [item for item in proof_blob_ids if len(item) == 64])
 
-    def _query_validators(self, template: Call, blob_ids: list[str]) -> list[bytes]:
-        calls = [replace(template, validator_index=index) for index in range(len(self.addresses))]
+    def _query_validators(self, calls: list[Call], blob_ids: list[str]) -> list[bytes]:
         with ThreadPoolExecutor(len(calls)) as pool:
             results = pool.map(lambda call: self._query_validator(call, blob_ids), calls)
             return [payload for payloads in results for payload in payloads]

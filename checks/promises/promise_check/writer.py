@@ -1,6 +1,7 @@
 """An honest app: one window of blocks a second, each retried until it is certified."""
 
 import json
+import os
 import random
 import threading
 import time
@@ -77,7 +78,7 @@ class Writer:
         self, operation: str, sequence: int, previous_state_root: str = ""
     ) -> tuple[Call, bytes]:
         """No other call has this block or state root, so a certified root identifies the call."""
-        block = random.randbytes(self.block_size)
+        block = os.urandom(self.block_size)
         call = Call(
             operation,
             app_id=self.app_id,

@@ -33,6 +33,9 @@ EXPECTED_OUTCOMES = {
     "ended_key_post": {"key_replaced"},
     "delegate": {"ok"},
     "inherit": {"ok"},
+    "large_post": {"ok"},
+    "idle_post": {"ok"},
+    "idle_rival_post": {"conflict", "expired"},
 }
 # docs/gateway.md lets a takeover from before a request's arrival preempt it from this age on.
 EARLIER_TAKEOVER_AGE_MS = 1_000
@@ -44,6 +47,7 @@ RETRIED_OPERATIONS = (
     "synchronize",
     *("granted_post", "revoke", "grant"),
     *("delegated_post", "delegate", "inherit"),
+    *("large_post", "idle_post"),
 )
 
 
@@ -71,8 +75,9 @@ def check_post_outcomes(history: History) -> Iterator[Violation]:
                 is_waiting = call.outcome == "overloaded"
                 if latency_ms > (GATEWAY_TIMEOUT_MS if is_waiting else WRITE_LIMIT_MS):
                     yield Violation(f"answered after {latency_ms} ms", call)
-        if operation in RETRIED_OPERATIONS and calls and calls[-1].outcome != "ok":
-            yield Violation("the last attempt failed", calls[-1])
+        for call in {call.app_id: call for call in calls}.values():
+            if operation in RETRIED_OPERATIONS and call.outcome != "ok":
+                yield Violation("the last attempt failed", call)
 
 
 def check_preconditions(history: History) -> Iterator[Violation]:

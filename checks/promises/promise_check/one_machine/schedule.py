@@ -1,4 +1,4 @@
-"""The fault schedule, in three parts. At most 33 validators are faulty, except in four outages."""
+"""The fault schedule, in four parts. At most 33 validators are faulty, except in four outages."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 from ..faults import DISK_LOSS_KINDS
 from ..records import RECOVERY_LIMIT_MS
 from ..settings import SETTLE_SECONDS
-from .topology import LOAD_HOSTS, VALIDATORS
+from .topology import AUDITOR, LOAD_HOSTS, VALIDATORS
 
 RETENTION_SECONDS = 300
 SHORTER_RETENTION_SECONDS = 270
@@ -63,27 +63,49 @@ def rotate_behaviors(offset: int) -> list[str]:
 
 
 PARTS = {
+    # Every seat gets a new operator, while the heads of the idle apps expire.
+    0: Schedule(
+        640,
+        [240],
+        [100],
+        [
+            Step(10, "rotated_key", [99], retention_seconds=SHORTER_RETENTION_SECONDS),
+            Step(280, "replaced_operator", select_groups(0, 1, 2)),
+            Step(370, "replaced_operator", select_groups(3, 4, 5)),
+            Step(460, "replaced_operator", select_groups(6, 7, 8)),
+            Step(550, "replaced_operator", [99], retention_seconds=RETENTION_SECONDS),
+        ],
+    ),
     1: Schedule(
         580,
         [435],
         [400],
         [
+            Step(1, "published_grants", [AUDITOR]),
             Step(10, "crash", select_groups(0), 25),
             Step(15, "pause", select_groups(1), 30),
             Step(20, "partition", select_groups(2), 35),
             Step(40, "gateway_crash", [LOAD_HOSTS[0]]),
             Step(70, "outbound_partition", select_groups(3, 4, 5), 25),
+            Step(103, "bit_flip", select_groups(8), 1),
             Step(110, "inbound_partition", select_groups(0, 6, 7), 25),
             Step(120, "backup", select_groups(1)),
             Step(155, "full_disk", select_groups(3), 45),
+            Step(160, "clock_skew", select_groups(7), 35),
             Step(175, "gateway_crash", [LOAD_HOSTS[1]]),
             Step(225, "restored_backup", select_groups(1)),
             Step(230, "wiped_disk", select_groups(5)),
             Step(235, "crash", select_groups(6), 25),
             Step(275, "pause", select_groups(7), 20),
+            Step(300, "hung_disk", select_groups(4), 25),
             Step(310, "replaced_machine", [99], 35),
             Step(360, "replaced_operator", [22]),
+            Step(370, "rollback", select_groups(4)),
+            Step(395, "replaced_operator", select_groups(0)),
+            Step(425, "narrow_link", select_groups(6), 30),
+            Step(460, "io_error", select_groups(7), 10),
             Step(480, "rotated_key", [33], retention_seconds=SHORTER_RETENTION_SECONDS),
+            Step(510, "replaced_admin", []),
         ],
     ),
     2: Schedule(
@@ -110,6 +132,7 @@ PARTS = {
             Step(473, "byzantine", select_groups(8), behaviors=rotate_behaviors(4)),
             Step(508, "full_disk", select_groups(2), 40),
             Step(523, "crash", select_groups(2), 5),
+            Step(550, "clock_skew", select_groups(5), 20),
             Step(573, "crash", select_groups(3), 10),
             Step(593, "replaced_machine", [44], 35),
         ],

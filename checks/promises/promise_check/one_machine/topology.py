@@ -5,7 +5,9 @@ The bridge, its rules and the mounts belong to the caller's own namespaces. See 
 
 import itertools
 import subprocess
-from collections.abc import Iterable
+from collections.abc import Container, Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 
 # Hosts are numbered: the validators by their indexes, the load hosts, the auditor, the host of
@@ -16,6 +18,12 @@ AUDITOR = LOAD_HOSTS.stop
 ABANDONING_HOST = AUDITOR + 1
 APP_FAULT_HOST = ABANDONING_HOST + 1
 HOSTS = range(APP_FAULT_HOST + 1)
+VALIDATOR_PORT = 9000
+# A narrow link drops what exceeds 10 Mbit/s, in each direction.
+NARROW_LINK_RULE = "limit rate over 1250000 bytes/second burst 256000 bytes drop"
+
+# The sources and the destinations of packets.
+Direction = tuple[Iterable[int], Iterable[int]]
 
 _table_ids = itertools.count()
 
@@ -71,25 +79,56 @@ def create_hosts() -> None:
         run_command(*get_host_command(host, "ip", "-batch", "-"), script="\n".join(commands))
 
 
-class PacketFilter:
-    """Silently drops the packets of each (sources, destinations) pair, until it is removed."""
+@dataclass
+class Topology:
+    """This process controls all hosts. `several_hosts.HostTopology` controls only its own."""
 
-    def __init__(self, *directions: tuple[Iterable[int], Iterable[int]]) -> None:
-        self._table = f"bridge filter{next(_table_ids)}"
-        lines = [
-            f"table {self._table} {{",
-            "chain forward {",
-            "type filter hook forward priority 0",
-        ]
+    # The URL of the directory in which the auditor's host publishes amendments.
+    amendments_url: str
+    local_hosts: Container[int] = HOSTS
+    is_one_machine: bool = True
+
+    def get_command(self, host: int, *command: str | Path) -> list[str | Path]:
+        return get_host_command(host, *command)
+
+    def get_addresses(self, host: int) -> list[str]:
+        return [get_address(host)]
+
+    def format_table(self, incoming_rules: str, outgoing_rules: str) -> tuple[str, str]:
+        """Returns the family and the chains of an nftables table."""
+        rules = f"type filter hook forward priority 0\n{incoming_rules}{outgoing_rules}"
+        return "bridge", f"chain forward {{\n{rules}}}\n"
+
+    def _format_rules(self, directions: Iterable[Direction], verdict: str) -> str:
+        rules = ""
         for direction in directions:
-            sources, destinations = (",".join(map(get_address, hosts)) for hosts in direction)
-            lines.append(f"ip saddr {{ {sources} }} ip daddr {{ {destinations} }} drop")
-        run_command("nft", "-f", "-", script="\n".join([*lines, "}", "}", ""]))
+            sources, destinations = (
+                ",".join(address for host in hosts for address in self.get_addresses(host))
+                for hosts in direction
+            )
+            rules += f"ip saddr {{ {sources} }} ip daddr {{ {destinations} }} "
+            rules += f"ip protocol tcp {verdict}\n"
+        return rules
 
-    def remove_rules(self) -> None:
-        run_command("nft", f"delete table {self._table}")
+    @contextmanager
+    def filter_packets(
+        self,
+        incoming: Sequence[Direction] = (),
+        outgoing: Sequence[Direction] = (),
+        verdict: str = "drop",
+    ) -> Iterator[None]:
+        """Filters TCP between the run's hosts, at the packets' destinations or sources."""
+        family, chains = self.format_table(
+            self._format_rules(incoming, verdict), self._format_rules(outgoing, verdict)
+        )
+        table = f"{family} filter{next(_table_ids)}"
+        run_command("nft", "-f", "-", script=f"table {table} {{\n{chains}}}\n")
+        try:
+            yield
+        finally:
+            run_command("nft", f"delete table {table}")
 
-
-def destroy_sockets(host: int) -> None:
-    """Otherwise the kernel retransmits the FIN of a killed process until it gets through."""
-    run_command(*get_host_command(host, "ss", "--kill", "--tcp", "--numeric"))
+    def destroy_sockets(self, host: int) -> None:
+        """Otherwise the kernel retransmits the FIN of a killed process until it gets through."""
+        ports = f"sport = :{VALIDATOR_PORT} or dport = :{VALIDATOR_PORT}"
+        run_command(*self.get_command(host, "ss", "--kill", "--tcp", "--numeric", ports))

@@ -86,6 +86,6 @@ def record_usage(run_directory: Path, host_proc: Path) -> None:
                 **later.compute_core_usage(earlier),
                 "hash_time_us": measure_hash_time_us(),
                 "total_disk_mib": sum(used_mib),
-                "max_disk_mib": max(used_mib),
+                "max_disk_mib": max(used_mib, default=0),
             }
             print(json.dumps(sample), file=log)

@@ -1,26 +1,30 @@
-"""One validator's process and its disk, which is a tmpfs."""
+"""One validator's process and its files."""
 
-import errno
 import shutil
 import signal
 import subprocess
 from pathlib import Path
 
 from ..records import get_time_ms
-from .topology import get_host_command, mount_tmpfs, run_command
+from .disk import Disk
+from .topology import VALIDATOR_PORT, Topology, mount_tmpfs, run_command
 
 RETIREMENT_TIMEOUT_SECONDS = 30
 CONFIGURATION = """\
 network = "../../net/network.toml"
 key = "../../net/validators/{index}/validator.key"
 data_directory = "disk/data"
+listen = "0.0.0.0:{port}"
 metrics_listen = "127.0.0.1:9100"
 worker_threads = 2
 """
 
 
 class Validator:
-    def __init__(self, index: int, run_directory: Path, certda: str, testkit: str) -> None:
+    def __init__(
+        self, topology: Topology, index: int, run_directory: Path, certda: str, testkit: str
+    ) -> None:
+        self._topology = topology
         self.index = index
         self.behavior = ""
         self.launch_ms = 0
@@ -29,21 +33,27 @@ class Validator:
         self.configuration_file = self._directory / "validator.toml"
         self.key_file = run_directory / "net" / "validators" / str(index) / "validator.key"
         self._data_directory = self._directory / "disk" / "data"
-        self._filler_file = self._directory / "disk" / "filler"
-        self._backup_directory = self._directory / "backup" / "data"
+        self._backup_directory = self._directory / "images" / "backup"
+        self.disk = Disk(self._data_directory.parent, self._backup_directory.parent)
 
     def create_disk(self, size_mib: int) -> None:
-        self._directory.mkdir(parents=True)
-        mount_tmpfs(self._data_directory.parent, size_mib)
-        mount_tmpfs(self._backup_directory.parent, size_mib)
-        self.configuration_file.write_text(CONFIGURATION.format(index=self.index))
+        self._backup_directory.parent.mkdir(parents=True)
+        if self._topology.is_one_machine:
+            # For the image, and for a snapshot or a backup. One shared disk would be too slow.
+            mount_tmpfs(self._backup_directory.parent, 3 * size_mib)
+        self.disk.create_file_system(size_mib)
+        self.configuration_file.write_text(
+            CONFIGURATION.format(index=self.index, port=VALIDATOR_PORT)
+        )
         run_command(self._certda, "validator", "--config", self.configuration_file, "--init")
 
     def start_process(self, *options: str) -> None:
         program = [self._certda, "validator"]
         if self.behavior:
             program = [self._testkit, "validator", f"--behavior={self.behavior}"]
-        command = get_host_command(self.index, *program, "--config", self.configuration_file)
+        command = self._topology.get_command(
+            self.index, *program, "--config", self.configuration_file
+        )
         self.launch_ms = get_time_ms()
         with (self._directory / "validator.log").open("a") as log:
             self._process = subprocess.Popen([*command, *options], stdout=log, stderr=log)
@@ -71,15 +81,3 @@ class Validator:
     def restore_backup(self) -> None:
         self.wipe_disk()
         run_command("mv", self._backup_directory, self._data_directory)
-
-    def fill_disk(self) -> None:
-        with self._filler_file.open("wb", buffering=0) as filler:
-            try:
-                while True:
-                    filler.write(bytes(2**20))
-            except OSError as error:
-                if error.errno != errno.ENOSPC:
-                    raise
-
-    def free_disk(self) -> None:
-        self._filler_file.unlink()
