@@ -102,7 +102,10 @@ def main() -> int:
         read_faults(arguments.faults),
         arguments.clock_error_ms,
     )
-    results = {check.__name__: list(check(history)) for check in CHECKS}
+    results = {}
+    for check in CHECKS:
+        results[check.__name__] = list(check(history))
+        print(f"{check.__name__}: {len(results[check.__name__])} violations", file=sys.stderr)
     if arguments.violations:
         with arguments.violations.open("w") as output:
             for name, violations in results.items():

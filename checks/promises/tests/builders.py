@@ -45,6 +45,14 @@ def build_fault(kind: str, validators: list[int], start_ms: int, end_ms: int) ->
     return [Fault(kind, validators, start_ms, start_ms, end_ms, end_ms)]
 
 
+def build_readiness_gap(start_ms: int, duration_ms: int) -> list[Call]:
+    states = (0, "RRRR"), (1, "RrRR"), (1 + duration_ms, "RRRR")
+    return [
+        Call("status", start_ms=start_ms + offset_ms, end_ms=start_ms + offset_ms, detail=letters)
+        for offset_ms, letters in states
+    ]
+
+
 def build_subject(sequence: int) -> bytes:
     previous_hash = bytes(32)
     if sequence:

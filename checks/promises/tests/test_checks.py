@@ -14,6 +14,7 @@ from promise_check.records import PUBLICATION_LIMIT_MS, RECOVERY_LIMIT_MS, Call
 
 from . import (
     test_app_faults,
+    test_disk_faults,
     test_epochs,
     test_events,
     test_range_proofs,
@@ -159,6 +160,12 @@ VIOLATING_CASES: list[Case] = [
     (liveness.check_retrieval, {}, OUTAGE),
     (liveness.check_read_availability, {"new": replace(FAILED_READ, outcome="unavailable")}, []),
     (liveness.check_read_availability, {"new": LATE_READ}, []),
+    (liveness.check_read_availability, {"new": replace(FAILED_READ, outcome="overloaded")}, []),
+    (
+        liveness.check_read_availability,
+        {"new": replace(LATE_READ, operation="get_blob", outcome="overloaded")},
+        [],
+    ),
     (liveness.check_read_availability, {"new": replace(LATE_READ, operation="get_state")}, []),
     (liveness.check_replays, {"new": Call("replay", app_id=APP_ID, outcome="not_found")}, []),
     (liveness.check_replays, build_replay("invalid_encoding", READ.end_ms, 0, 1, 2), []),
@@ -315,7 +322,14 @@ def test_accepts_record(check: Check, changes: dict[str, Call], faults: list[Fau
 
 def test_every_check_has_a_violating_case() -> None:
     checks = {case[0] for case in VIOLATING_CASES}
-    for module in test_app_faults, test_epochs, test_events, test_range_proofs, test_writer_changes:
+    for module in (
+        test_app_faults,
+        test_disk_faults,
+        test_epochs,
+        test_events,
+        test_range_proofs,
+        test_writer_changes,
+    ):
         checks |= {case[0] for case in module.VIOLATING_CASES}
     assert checks == set(CHECKS)
 

@@ -9,11 +9,11 @@ from py_arkworks_bls12381 import G1Point, G2Point, Scalar
 
 from promise_check.amendments import POSSESSION_TAG
 from promise_check.encoding import VOTE_TAG, encode_string, hash_value
-from promise_check.epochs import check_amendments, check_epoch_order
+from promise_check.epochs import check_admin_change, check_amendments, check_epoch_order
 from promise_check.faults import Fault
 from promise_check.history import History
 from promise_check.liveness import check_readiness
-from promise_check.records import RECOVERY_LIMIT_MS, Call
+from promise_check.records import Call
 from promise_check.safety import check_abstentions, check_certificates, check_denials
 
 from .builders import (
@@ -25,6 +25,7 @@ from .builders import (
     Check,
     build_calls,
     build_fault,
+    build_readiness_gap,
     build_subject,
     sign_subject,
 )
@@ -67,18 +68,14 @@ ROTATION = build_fault("rotated_key", [], START_MS + 1000, START_MS + 2000)
 REPLACEMENT = build_fault("replaced_operator", [3], START_MS + 1000, START_MS + 2000)
 INCREASE = [replace(ROTATION[0], retention_seconds=2 * RETENTION_MS // 1000)]
 DECREASE = [replace(ROTATION[0], retention_seconds=RETENTION_MS // 2000)]
+ADMIN_CHANGE = build_fault("replaced_admin", [], START_MS + 1000, START_MS + 2000)
+REVOCATION = Call("revoke", start_ms=START_MS + 3000)
+FORMER_REVOCATION = replace(REVOCATION, operation="former_admin_revoke", outcome="exit_1")
+DROPPED_POST = replace(REVOCATION, operation="dropped_grant_post", outcome="exit_7")
 EARLY_ATTEMPT = replace(OLD_THIRD, start_ms=SECOND.start_ms, artifact="", outcome="unavailable")
 
 
-def build_readiness_gap(start_ms: int, duration_ms: int) -> list[Call]:
-    states = (0, "RRRR"), (1, "RrRR"), (1 + duration_ms, "RRRR")
-    return [
-        Call("status", start_ms=start_ms + offset_ms, end_ms=start_ms + offset_ms, detail=letters)
-        for offset_ms, letters in states
-    ]
-
-
-# The last field is a part of the one expected message, or empty for none.
+# The last field is a part of each expected message, separated by `|`.
 CASES: list[tuple[Check, list[Call], list[Fault], str]] = [
     (check_certificates, [FIRST, SECOND, THIRD], ROTATION, ""),
     (check_certificates, [sign_write(THIRD, 1, keys=SECRET_KEYS)], [], "invalid signature"),
@@ -92,16 +89,15 @@ CASES: list[tuple[Check, list[Call], list[Fault], str]] = [
     (check_amendments, [SECOND], [replace(ROTATION[0], start_ms=THIRD.end_ms)], "before"),
     (check_amendments, [sign_write(SECOND, 1, 0b0111)], ROTATION, "seat 3 signed nothing"),
     (check_amendments, [FIRST, SECOND], INCREASE, f"retains {RETENTION_MS} ms"),
-    (check_readiness, build_readiness_gap(START_MS + 2000, 5000), INCREASE, ""),
+    (check_amendments, [FIRST, SECOND], ADMIN_CHANGE, "changes the seats [3]|wrong admin key"),
+    (check_amendments, [SECOND], [*REPLACEMENT, replace(REPLACEMENT[0], validators=[2])], "seats"),
+    (check_admin_change, [FORMER_REVOCATION, DROPPED_POST, REVOCATION], ADMIN_CHANGE, ""),
+    (check_admin_change, [replace(FORMER_REVOCATION, outcome="ok")], [], "former admin key"),
+    (check_admin_change, [replace(DROPPED_POST, outcome="ok")], [], "not kept"),
+    (check_admin_change, [FORMER_REVOCATION, DROPPED_POST], ADMIN_CHANGE, "no revoke"),
+    (check_readiness, build_readiness_gap(START_MS + 2000, 5000), INCREASE, "without a restart"),
     (check_readiness, build_readiness_gap(START_MS + 2000, 5000), DECREASE, "without a restart"),
-    (check_readiness, build_readiness_gap(START_MS + 20_000, 5000), INCREASE, "without a restart"),
     (check_readiness, build_readiness_gap(START_MS, 5000), [], "without a restart"),
-    (
-        check_readiness,
-        build_readiness_gap(START_MS + 2000, RECOVERY_LIMIT_MS + 1),
-        INCREASE,
-        "late",
-    ),
     (check_epoch_order, [FIRST, SECOND, THIRD], ROTATION, ""),
     (check_epoch_order, [FIRST, SECOND, OLD_THIRD], ROTATION, "certified in epoch 0"),
     (check_epoch_order, [FIRST, SECOND, EARLY_ATTEMPT, OLD_THIRD], ROTATION, ""),
@@ -114,8 +110,8 @@ VIOLATING_CASES = [case for case in CASES if case[-1]]
 @pytest.mark.parametrize(("check", "calls", "faults", "expected"), CASES)
 def test_epoch_check(check: Check, calls: list[Call], faults: list[Fault], expected: str) -> None:
     messages = [violation.message for violation in check(History(AMENDED_NETWORK, calls, faults))]
-    assert len(messages) == bool(expected)
-    assert all(expected in message for message in messages)
+    parts = expected.split("|") if expected else []
+    assert all(part in message for part, message in zip(parts, messages, strict=True))
 
 
 @pytest.mark.parametrize(("write", "is_retained"), [(FIRST, False), (SECOND, True)])

@@ -114,6 +114,9 @@ def test_byzantine_holder_does_not_replace_an_honest_one() -> None:
 
 WIPE_MS = START_MS + 100_000
 WIPE = build_fault("wiped_disk", [3], WIPE_MS, WIPE_MS)
+LONG_CRASH = build_fault("crash", [3], START_MS - 1, WIPE_MS)
+BIT_FLIP = build_fault("bit_flip", [3], WIPE_MS, WIPE_MS)
+EARLIER_BIT_FLIP = build_fault("bit_flip", [3], START_MS - 1, START_MS - 1)
 UNREPAIRED = [*SIGNED, replace_payload(BLOB[3], DENIAL)]
 NEVER_MS = START_MS + RETENTION_MS
 
@@ -128,6 +131,9 @@ NEVER_MS = START_MS + RETENTION_MS
         pytest.param(UNREPAIRED, WIPE_MS + 2, WIPE, WIPE_MS + 1, [3], id="falsely ready"),
         pytest.param(UNREPAIRED, WIPE_MS + 239_999, WIPE, NEVER_MS, [], id="recovering"),
         pytest.param(UNREPAIRED, WIPE_MS + 240_000, WIPE, NEVER_MS, [3], id="never ready"),
+        pytest.param(UNREPAIRED, WIPE_MS + 2, LONG_CRASH, WIPE_MS + 1, [3], id="missed while down"),
+        pytest.param(UNREPAIRED, WIPE_MS + 1, BIT_FLIP, NEVER_MS, [], id="damaged"),
+        pytest.param(UNREPAIRED, WIPE_MS, EARLIER_BIT_FLIP, NEVER_MS, [3], id="after the damage"),
         pytest.param(UNREPAIRED, NEVER_MS, [], NEVER_MS, [], id="expired"),
         pytest.param(
             UNREPAIRED, WIPE_MS, build_fault("byzantine", [3], 0, 0), NEVER_MS, [], id="Byzantine"
@@ -146,6 +152,13 @@ def test_sampled_holders(
         for call in responses
     ]
     status = Call("status", start_ms=ready_ms, end_ms=ready_ms, detail="RRRR")
-    history = History(NETWORK, [replace(POST, end_ms=START_MS), status, *samples], faults)
+    # A backlog does not withdraw the claim of `ready`.
+    backlogs = [
+        replace(status, operation="backlog", start_ms=time_ms, detail="RRR-")
+        for time_ms in (0, ready_ms)
+    ]
+    history = History(
+        NETWORK, [replace(POST, end_ms=START_MS), status, *backlogs, *samples], faults
+    )
     calls = [violation.call for violation in check_sampled_holders(history)]
     assert [call.validator_index for call in calls if call] == expected_indexes

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from promise_check.faults import DISK_LOSS_KINDS
 from promise_check.one_machine.schedule import (
     PARTS,
     VALIDATOR_COUNTS,
@@ -22,7 +23,7 @@ def is_step_active(step: Step, seconds: int) -> bool:
     duration_seconds = step.duration_seconds
     if step.kind == "byzantine":
         duration_seconds = SCHEDULE.duration_seconds
-    elif step.kind in ("wiped_disk", "restored_backup", "replaced_machine", "replaced_operator"):
+    elif step.kind in DISK_LOSS_KINDS:
         duration_seconds += ABSTENTION_SECONDS
     return step.start_seconds <= seconds < step.start_seconds + duration_seconds
 
@@ -49,9 +50,16 @@ def test_a_single_part_starts_after_the_warm_up() -> None:
     schedule = join_parts([3], warm_up_seconds=120)
     crash = next(step for step in schedule.steps if step.hosts == VALIDATORS)
     assert (crash.start_seconds, schedule.large_blob_seconds) == (285, [425])
-    assert (schedule.duration_seconds, SCHEDULE.duration_seconds) == (735, 1830)
+    assert (schedule.duration_seconds, SCHEDULE.duration_seconds) == (735, 640 + 1830)
 
 
 def test_a_run_outlasts_the_recovery_limit_of_its_last_disk_loss() -> None:
     durations = [join_parts([part], warm_up_seconds=5).duration_seconds for part in PARTS]
-    assert durations == [585, 5 + 628 + 240 - 30, 620]
+    assert durations == [5 + 550 + 240 - 30, 5 + 395 + 240 - 30, 5 + 628 + 240 - 30, 620]
+
+
+@pytest.mark.parametrize("validator_count", VALIDATOR_COUNTS)
+def test_part_0_replaces_every_seat_once(validator_count: int) -> None:
+    steps = scale_schedule(PARTS[0], validator_count).steps
+    seats = [seat for step in steps if step.kind == "replaced_operator" for seat in step.hosts]
+    assert seats == list(range(validator_count))

@@ -65,6 +65,18 @@ VIOLATING_CASES: list[tuple[Check, list[Call], str]] = [
     (check_post_outcomes, [replace(SLOW_PREEMPTED, start_ms=FIRST.end_ms - 999), FIRST], "one of"),
     (check_post_outcomes, [replace(SLOW_PREEMPTED, outcome="outcome_unknown"), FIRST], "one of"),
     (check_post_outcomes, [SLOW_PREEMPTED], "last attempt"),
+    (check_post_outcomes, [SLOW_PREEMPTED, replace(SECOND, app_id=OTHER_ROOT)], "last attempt"),
+    (check_post_outcomes, [replace(FIRST, operation="idle_rival_post")], "one of"),
+    (
+        check_post_outcomes,
+        [build_failure(FIRST, "idle_post", "sequence_gap"), replace(FIRST, operation="idle_post")],
+        "one of",
+    ),
+    (
+        check_post_outcomes,
+        [replace(FIRST, operation="large_post", end_ms=FIRST.start_ms + 10_001)],
+        "after 10001 ms",
+    ),
     (
         check_post_outcomes,
         [replace(SLOW_PREEMPTED, operation="synchronize"), build_call("synchronize", FIRST.end_ms)],
