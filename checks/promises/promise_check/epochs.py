@@ -7,7 +7,8 @@ from .faults import AMENDMENT_KINDS, REPLACED_ADMIN_KIND, REPLACED_OPERATOR_KIND
 from .history import CLOCK_ERROR_MS, POSTS, History, Violation
 from .records import Call
 
-REVOKED_EXIT_OUTCOME = "exit_7"
+# The validators refuse the grant of an app that they never knew, and report others as revoked.
+REFUSAL_MESSAGES = ("invalid_grant", "revoked")
 
 
 def list_changes(history: History) -> list[Fault]:
@@ -80,8 +81,8 @@ def check_admin_change(history: History) -> Iterator[Violation]:
         if call.outcome == "ok":
             yield Violation("the former admin key revoked an app", call)
     for call in history.get_calls("dropped_grant_post"):
-        if call.outcome != REVOKED_EXIT_OUTCOME:
-            yield Violation(f"expected {REVOKED_EXIT_OUTCOME} for a grant that was not kept", call)
+        if call.outcome == "ok" or not any(text in call.detail for text in REFUSAL_MESSAGES):
+            yield Violation("expected the refusal of a grant that was not kept", call)
     for change in history.faults:
         if change.kind != REPLACED_ADMIN_KIND:
             continue

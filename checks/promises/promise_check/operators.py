@@ -7,6 +7,7 @@ import tempfile
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -19,8 +20,18 @@ CERTIFICATION_TIMEOUT_MS = 30_000
 POLL_INTERVAL_SECONDS = 0.5
 
 Command = Sequence[str | Path]
-# The command that runs certda on a validator's host, and that validator's configuration file.
-Operator = tuple[Command, Path]
+
+
+@dataclass(frozen=True)
+class Operator:
+    """`certda` runs the program on the validator's host.
+
+    A validator that recovers from a disk loss closes the attempts from before its recovery.
+    """
+
+    certda: Command
+    configuration_file: Path
+    may_be_recovering: bool = False
 
 
 def run_certda(certda: Command, *arguments: str | Path) -> dict[str, Any]:
@@ -41,13 +52,15 @@ def draft_amendment(certda: Command, draft_file: Path, *options: str) -> str:
 
 
 def approve_draft(operators: Sequence[Operator], draft_file: Path, draft_hash: str) -> None:
-    """Every approval must succeed."""
+    """Every approval must succeed, unless a recovery has closed the draft's attempt."""
 
     def run_approval(operator: Operator) -> None:
-        command, configuration_file = operator
         options = f"--hash={draft_hash}", f"--timeout={APPROVAL_TIMEOUT_MS}ms"
-        arguments = draft_file, f"--config={configuration_file}", *options
-        run_certda(command, "network", "approve", *arguments)
+        arguments = draft_file, f"--config={operator.configuration_file}", *options
+        command = [*operator.certda, "network", "approve", *arguments]
+        result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+        if result.returncode and not (operator.may_be_recovering and "is closed" in result.stderr):
+            raise RuntimeError(f"{command} exited with {result.returncode}: {result.stderr[-300:]}")
 
     with ThreadPoolExecutor(CONCURRENT_APPROVAL_COUNT) as pool:
         list(pool.map(run_approval, operators))
@@ -72,7 +85,7 @@ def main() -> None:
     parser.add_argument("--key-output", type=Path, required=True)
     parser.add_argument("configurations", type=Path, nargs="+", help="of the validators to approve")
     arguments = parser.parse_args()
-    operators = [([arguments.certda], path) for path in arguments.configurations]
+    operators = [Operator([arguments.certda], path) for path in arguments.configurations]
     certda = [arguments.certda, f"--network={arguments.network}"]
     with tempfile.TemporaryDirectory() as directory:
         public_file, draft_file = Path(directory, "seat.toml"), Path(directory, "draft.toml")

@@ -71,7 +71,9 @@ DECREASE = [replace(ROTATION[0], retention_seconds=RETENTION_MS // 2000)]
 ADMIN_CHANGE = build_fault("replaced_admin", [], START_MS + 1000, START_MS + 2000)
 REVOCATION = Call("revoke", start_ms=START_MS + 3000)
 FORMER_REVOCATION = replace(REVOCATION, operation="former_admin_revoke", outcome="exit_1")
-DROPPED_POST = replace(REVOCATION, operation="dropped_grant_post", outcome="exit_7")
+DROPPED_POST = replace(
+    REVOCATION, operation="dropped_grant_post", outcome="exit_1", detail="invalid_grant"
+)
 EARLY_ATTEMPT = replace(OLD_THIRD, start_ms=SECOND.start_ms, artifact="", outcome="unavailable")
 
 
@@ -94,6 +96,7 @@ CASES: list[tuple[Check, list[Call], list[Fault], str]] = [
     (check_admin_change, [FORMER_REVOCATION, DROPPED_POST, REVOCATION], ADMIN_CHANGE, ""),
     (check_admin_change, [replace(FORMER_REVOCATION, outcome="ok")], [], "former admin key"),
     (check_admin_change, [replace(DROPPED_POST, outcome="ok")], [], "not kept"),
+    (check_admin_change, [replace(DROPPED_POST, detail="no response")], [], "not kept"),
     (check_admin_change, [FORMER_REVOCATION, DROPPED_POST], ADMIN_CHANGE, "no revoke"),
     (check_readiness, build_readiness_gap(START_MS + 2000, 5000), INCREASE, "without a restart"),
     (check_readiness, build_readiness_gap(START_MS + 2000, 5000), DECREASE, "without a restart"),

@@ -12,12 +12,13 @@ from pathlib import Path
 from typing import Any
 
 from ..admin import NEXT_ADMIN_KEY_NAME
-from ..faults import REPLACED_ADMIN_KIND, REPLACED_OPERATOR_KIND
+from ..faults import EXCUSED_RECOVERY_MS, REPLACED_ADMIN_KIND, REPLACED_OPERATOR_KIND
 from ..operators import (
     APPROVAL_TIMEOUT_MS,
     CERTIFICATION_TIMEOUT_MS,
     CONCURRENT_APPROVAL_COUNT,
     Command,
+    Operator,
     approve_draft,
     create_seat_keys,
     draft_amendment,
@@ -89,7 +90,8 @@ class Amender:
                 shutil.copy(key_file, f"{validator.key_file}.next")
             if not validator.behavior and not (is_changed and step.kind == REPLACED_OPERATOR_KIND):
                 command = topology.get_command(validator.index, *self._certda)
-                operators.append((command, validator.configuration_file))
+                may_be_recovering = get_time_ms() < validator.disk_loss_ms + EXCUSED_RECOVERY_MS
+                operators.append(Operator(command, validator.configuration_file, may_be_recovering))
         if AUDITOR in topology.local_hosts:
             threading.Thread(target=self._publish_amendment, args=(step,), daemon=True).start()
         draft = self._download_json(f"{step.start_seconds}-draft.json", AMENDMENT_TIMEOUT_MS)

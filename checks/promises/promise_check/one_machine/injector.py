@@ -12,7 +12,7 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import asdict
 from pathlib import Path
 
-from ..faults import AMENDMENT_KINDS, REPLACED_OPERATOR_KIND, RESTART_KINDS, Fault
+from ..faults import AMENDMENT_KINDS, DISK_LOSS_KINDS, REPLACED_OPERATOR_KIND, RESTART_KINDS, Fault
 from ..records import get_time_ms, sleep_until
 from ..settings import AppIndexes
 from .amender import Amender, get_key_file
@@ -138,6 +138,8 @@ class Injector:
     def _log_fault(self, step: Step, times_ms: tuple[int, int, int]) -> None:
         """A restart ends at each validator's own launch, so its start-up counts as recovery."""
         for validator in self._select_validators(step):
+            if step.kind in DISK_LOSS_KINDS:
+                validator.disk_loss_ms = validator.launch_ms
             end_ms = validator.launch_ms if step.kind in RESTART_KINDS else get_time_ms()
             self._write_fault(
                 Fault(step.kind, [validator.index], *times_ms, end_ms, step.retention_seconds)

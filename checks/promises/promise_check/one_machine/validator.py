@@ -28,6 +28,8 @@ class Validator:
         self.index = index
         self.behavior = ""
         self.launch_ms = 0
+        # The latest launch on an empty, restored or rolled-back disk.
+        self.disk_loss_ms = 0
         self._certda, self._testkit = certda, testkit
         self._directory = run_directory / "validators" / str(index)
         self.configuration_file = self._directory / "validator.toml"
