@@ -159,18 +159,23 @@ impl Calls {
         }
     }
 
+    /// A preemption also ends the sent calls with later sequences, which depend on the preempted ones.
     pub fn fail_calls(&mut self, error: &WriteError, is_failed: impl Fn(&Call) -> bool) {
-        self.answer_calls(|call| is_failed(call).then(|| Err(error.clone())));
+        let preempted_sequence = (self.0.iter())
+            .filter(|call| matches!(error, WriteError::Preempted) && is_failed(call))
+            .filter_map(|call| call.sequence)
+            .min();
+        self.answer_calls(|call| {
+            let is_dependent =
+                call.is_sent && preempted_sequence.is_some() && call.sequence > preempted_sequence;
+            (is_failed(call) || is_dependent).then(|| Err(error.clone()))
+        });
     }
 
     /// After a retryable `error`, also ends the calls that wait for this one.
     pub fn fail_call(&mut self, index: u64, error: &WriteError) {
         let sequence = self.find_call(index).and_then(|call| call.sequence);
         self.fail_calls(error, |call| call.index == index);
-        if let (WriteError::Preempted, Some(_)) = (error, sequence) {
-            // They were sent in an earlier round too, and no timeout has passed.
-            self.fail_calls(error, |call| call.is_sent && call.sequence > sequence);
-        }
         let is_outage = matches!(
             error,
             WriteError::NoQuorum {

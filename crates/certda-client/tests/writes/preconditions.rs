@@ -614,3 +614,23 @@ async fn every_sent_post_of_a_displaced_writer_is_preempted() {
         assert_matches!(result, Err(WriteError::Preempted));
     }
 }
+
+/// The last post is sent after the round's last acceptance, and before the refusal of its predecessor.
+#[tokio::test(start_paused = true)]
+async fn a_sent_post_shares_the_preemption_of_its_predecessor() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster).await;
+    cluster.set_round_trip(Duration::from_millis(100));
+    let post_after = async |delay_ms, sequence| {
+        sleep(Duration::from_millis(delay_ms)).await;
+        (writer.post_block(create_block(1), ROOT, Some(sequence))).await
+    };
+    // The other writer's round reaches the validators after 1,050 ms.
+    let other_writer = cluster.open_writer();
+    let posts = [post_after(960, 1), post_after(1020, 2), post_after(1070, 3)];
+    let (results, _) = join(futures::future::join_all(posts), other_writer.synchronize()).await;
+    assert_matches!(
+        results[1..],
+        [Err(WriteError::Preempted), Err(WriteError::Preempted)]
+    );
+}
