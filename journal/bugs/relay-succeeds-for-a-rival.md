@@ -6,4 +6,7 @@
 
 **Fix.** After the relay, the command reads the chain's state at that sequence, and exits with 6 if it differs. It exits with 3 or 4 if that state is pending or has expired below the head, since nothing was compared then.
 
-**Test.** `a_relayed_rival_at_or_below_the_head_is_a_conflict`.
+`check-pending --submitted` had the same gap, which a review of this fix found: it compared only a state above the head. It now shares the comparison.
+That runs last, and not once a challenge is ready, since a pending state takes the whole timeout. A submitted state that has expired now gives exit code 4 instead of 0.
+
+**Test.** `a_relayed_or_submitted_rival_at_or_below_the_head_is_a_conflict`.

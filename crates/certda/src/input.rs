@@ -12,7 +12,7 @@ use std::io::{Read, stdin};
 use std::path::Path;
 
 /// Bounds public key files, host lists and benchmark results.
-pub const MAX_TEXT_BYTES: u64 = 64 << 20;
+const MAX_TEXT_BYTES: u64 = 64 << 20;
 
 /// Whether `path` is `-`, which stands for standard input or output.
 pub fn is_standard_stream(path: &Path) -> bool {
@@ -53,8 +53,13 @@ pub fn read_blob(path: &Path, network: &Network) -> Result<Vec<u8>> {
 
 /// Reads UTF-8 text without its byte order mark.
 pub fn read_text(path: &Path) -> Result<String> {
-    let Some(bytes) = read_bounded(path, MAX_TEXT_BYTES)? else {
-        bail!("{} exceeds {MAX_TEXT_BYTES} bytes", path.display());
+    read_bounded_text(path, MAX_TEXT_BYTES)
+}
+
+/// [`read_text`] for a file of up to `max_bytes`.
+pub fn read_bounded_text(path: &Path, max_bytes: u64) -> Result<String> {
+    let Some(bytes) = read_bounded(path, max_bytes)? else {
+        bail!("{} exceeds {max_bytes} bytes", path.display());
     };
     let text = str::from_utf8(&bytes).with_context(|| path.display().to_string())?;
     Ok(text.trim_start_matches('\u{feff}').to_owned())

@@ -39,6 +39,19 @@ fn a_stale_open_part_never_becomes_a_sealed_one() {
 }
 
 #[test]
+fn an_export_resumes_from_a_manifest_of_over_64_mib() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    post_blocks(&workspace, 0..1);
+    workspace.run_json(REPLAY);
+    let mut manifest = workspace.read_file("export/manifest.json");
+    manifest.extend(vec![b' '; 64 << 20]);
+    workspace.write_file("export/manifest.json", manifest);
+    post_blocks(&workspace, 1..2);
+    workspace.run_json(REPLAY);
+    assert_verified_range(&workspace, "export", 0, 1);
+}
+
+#[test]
 fn a_replay_in_a_copy_of_hard_links_does_not_change_the_original() {
     let workspace = Workspace::with_localnet("--apps 1");
     export_first_block(&workspace);

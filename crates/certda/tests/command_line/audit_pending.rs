@@ -259,7 +259,7 @@ fn a_submitted_state_with_an_unknown_ancestor_or_of_another_chain_fails_the_chec
 }
 
 #[test]
-fn a_relayed_rival_at_or_below_the_head_is_a_conflict() {
+fn a_relayed_or_submitted_rival_at_or_below_the_head_is_a_conflict() {
     let workspace = Workspace::with_localnet("--apps 1");
     let app_id = workspace.get_app_id().parse().unwrap();
     post_blocks(&workspace, 0..1);
@@ -274,5 +274,10 @@ fn a_relayed_rival_at_or_below_the_head_is_a_conflict() {
         let message = format!("the chain has another state at sequence {sequence}");
         workspace.assert_failure("audit relay-state rival", 6, &message);
         workspace.run_json(&format!("audit relay-state state-{sequence}"));
+        let check = format!("audit check-pending --app-id {app_id} --output-dir evidence");
+        let output = workspace.run_command(&format!("{check} --submitted rival"));
+        assert_exit_code(&output, 6);
+        assert!(String::from_utf8_lossy(&output.stderr).contains(&message));
+        workspace.run_json(&format!("{check} --submitted state-{sequence}"));
     }
 }

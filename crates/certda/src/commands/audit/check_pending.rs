@@ -3,7 +3,7 @@
 use super::certify_invalid::authenticate_reports;
 use super::check_no_findings;
 use super::pending_evidence::PendingEvidence;
-use super::relay_state::read_state_certificate;
+use super::relay_state::{compare_with_chain, read_state_certificate};
 use crate::exit::ExitReason;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
@@ -86,12 +86,19 @@ pub async fn run_check_pending(
         }
     }
     errors.extend(link_error.into_iter().chain(state_errors));
+    let is_challenge_ready = evidence.find_challenge(accepted_epoch).is_some();
+    // Last, since a pending state takes the whole timeout, which must not delay a challenge.
+    if let Some(header) = submitted_header.filter(|header| header.sequence < view.next_sequence())
+        && !is_challenge_ready
+    {
+        errors.extend(compare_with_chain(&reader, &header).await.err());
+    }
     let finding_count = evidence.invalid_encodings.len();
     let summary = json!({
         "pending_count": pending.len(),
         "unread_count": unread_count,
         "invalid_encoding_count": finding_count,
-        "is_challenge_ready": evidence.find_challenge(accepted_epoch).is_some(),
+        "is_challenge_ready": is_challenge_ready,
     });
     print_result(options.json, &summary)?;
     // A finding takes precedence, or an app could conceal it behind an unreadable block.

@@ -1,7 +1,7 @@
 //! The manifests and file names of an export, which `docs/formats.md` specifies.
 
 use crate::exit::ExitReason;
-use crate::input::read_text;
+use crate::input::read_bounded_text;
 use anyhow::{Context, Result, ensure};
 use certda_core::{
     AppId, Epoch, Network, NetworkId, SharedNetwork, StateHeader, decode, encode, parse_hex,
@@ -14,6 +14,8 @@ use std::str::Utf8Error;
 pub const MANIFEST_FILE: &str = "manifest.json";
 /// Lists the files that an export had in format version 1, once it continues in parts.
 pub const VERSION_1_MANIFEST_FILE: &str = "manifest-v1.json";
+/// The limit of both writing and reading. An app takes about 1 KiB, and an invalid block about 20 bytes.
+pub const MAX_MANIFEST_BYTES: u64 = 1 << 30;
 
 /// In version 1, it lists the files beside it, in a directory or in a part. From version 2, it
 /// summarizes all parts of an export, the archived ones included.
@@ -125,7 +127,9 @@ impl Manifest {
 
     /// See [`Self::from_json`].
     pub fn read(path: &Path, network: &SharedNetwork) -> Result<Self> {
-        let text = read_text(path).map_err(|error| match error.is::<Utf8Error>() {
+        let text = read_bounded_text(path, MAX_MANIFEST_BYTES).map_err(|error| match error
+            .is::<Utf8Error>()
+        {
             true => ExitReason::Invalid.to_error(format!("{error:#}")),
             false => error,
         })?;
@@ -165,7 +169,19 @@ impl Manifest {
     }
 
     pub fn to_json(&self) -> Result<Vec<u8>> {
-        Ok((serde_json::to_string_pretty(self)? + "\n").into())
+        self.to_bounded_json(MAX_MANIFEST_BYTES)
+    }
+
+    /// Fails instead of replacing a readable manifest with one that no resume could read.
+    fn to_bounded_json(&self, max_bytes: u64) -> Result<Vec<u8>> {
+        let json = serde_json::to_string_pretty(self)? + "\n";
+        ensure!(
+            json.len() as u64 <= max_bytes,
+            "the manifest would have {} bytes, and the limit is {max_bytes}; continue in another \
+             --output-dir",
+            json.len()
+        );
+        Ok(json.into())
     }
 }
 
@@ -225,4 +241,19 @@ impl AppFileNames {
     pub fn format_equivocation_name(self) -> String {
         format!("{}/equivocation.proof", self.0)
     }
+}
+
+#[test]
+fn a_manifest_is_written_only_up_to_the_limit_of_its_readers() {
+    let manifest = Manifest {
+        format_version: 1,
+        network_id: NetworkId::ZERO,
+        amendments: Vec::new(),
+        apps: BTreeMap::from([(AppId::ZERO, AppExport::default())]),
+        position: None,
+    };
+    let size = manifest.to_json().unwrap().len() as u64;
+    assert!(manifest.to_bounded_json(size).is_ok());
+    let error = manifest.to_bounded_json(size - 1).unwrap_err();
+    assert!(error.to_string().contains("another --output-dir"));
 }

@@ -23,21 +23,28 @@ pub async fn run_relay_state(
     let network = client.network.clone();
     let (certificate, header) = read_state_certificate(&arguments.file, &client).await?;
     let path = arguments.file.display();
-    let (reader, sequence) = (Reader::new(client), header.sequence);
+    let reader = Reader::new(client);
     if let Err(error) = reader.relay_state(&certificate).await {
         return Err(error).context(format!(
             "{path}: cannot relay the state; pass it to `certda audit check-pending --submitted`, \
              which also takes one of an old epoch"
         ));
     }
-    let stored = (read_stored_state(&reader, &header).await).with_context(|| {
-        format!("{path}: relayed, but cannot compare it with the chain at sequence {sequence}")
+    (compare_with_chain(&reader, &header).await).with_context(|| format!("{path}: relayed"))?;
+    report_certificate(options, &network, &certificate, None)
+}
+
+/// Fails unless the chain has `header` at its sequence.
+pub(super) async fn compare_with_chain(reader: &Reader, header: &StateHeader) -> Result<()> {
+    let sequence = header.sequence;
+    let stored = (read_stored_state(reader, header).await).with_context(|| {
+        format!("cannot compare the state with the chain at sequence {sequence}")
     })?;
-    if stored.subject != certificate.subject {
-        let message = format!("{path}: the chain has another state at sequence {sequence}");
+    if stored.subject.state_header() != Some(header) {
+        let message = format!("the chain has another state at sequence {sequence}");
         return Err(ExitReason::Conflict.to_error(message));
     }
-    report_certificate(options, &network, &certificate, None)
+    Ok(())
 }
 
 pub(super) async fn read_state_certificate(

@@ -6,8 +6,8 @@ use super::expiry::{MissedBlocks, Start, check_no_missed_blocks, count_missed_bl
 use super::export::is_replay_running;
 use super::head_comparison::{ComparisonArguments, check_no_omissions, compare_heads};
 use super::manifest::{
-    AppExport, AppFileNames, AppRequest, ExportPosition, MANIFEST_FILE, Manifest,
-    VERSION_1_MANIFEST_FILE,
+    AppExport, AppFileNames, AppRequest, ExportPosition, MANIFEST_FILE, MAX_MANIFEST_BYTES,
+    Manifest, VERSION_1_MANIFEST_FILE,
 };
 use super::part::{
     ExportFiles, FIRST_PART_INDEX, get_open_path, get_sealed_path, is_not_found, is_rename_pending,
@@ -15,7 +15,6 @@ use super::part::{
 };
 use super::{check_no_findings, create_progress_bar, get_core_count};
 use crate::exit::ExitReason;
-use crate::input::MAX_TEXT_BYTES;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
 use anyhow::{Context, Result, anyhow, ensure};
@@ -399,7 +398,7 @@ impl CheckedExport {
         }
         let check = async {
             let files = files?;
-            let json = files.read_file(MANIFEST_FILE, MAX_TEXT_BYTES)?;
+            let json = files.read_file(MANIFEST_FILE, MAX_MANIFEST_BYTES)?;
             let manifest = Manifest::from_json(&json, &self.network)?;
             self.check_files(files, &manifest.apps, 1).await
         };
