@@ -22,6 +22,7 @@ validator. The [glossary](../docs/glossary.md) has the present terms. T1, T2 and
 | [writer.md](writer.md) | A writer without a disk |
 | [cheap-intents.md](cheap-intents.md) | One signature check for a block, and the completion and recovery of intents |
 | [replacement-review.md](replacement-review.md) | Two forks of the rejected rule that lets a holder vote for a replacement |
+| [remaining-waits.md](remaining-waits.md) | Which waits of the fault model can be avoided |
 | [cost-of-bug-fixes.md](cost-of-bug-fixes.md) | What the fixes after 0.3.0 cost at nominal load |
 | [agreed-time.md](agreed-time.md) | The time by which validators judge expiry |
 | [current-heads.md](current-heads.md) | Current heads (S17) |

@@ -7,7 +7,7 @@
 **Cause.** The writer can drop the header only once 2f + 1 validators lack their fragments. It asked with `StoreBlob`, which renews a fragment, so each retry kept the last ones from expiring.
 [Fragments that are kept for an intent](lost-header-outlasts-blob.md) would have made that permanent without any retry.
 
-**Fix.** In a network with a retention, the writer first asks with `GetPromises` (`takeover/candidate_blob.rs`). It sends `StoreBlob` only once q validators claim the blob, or it has the blob itself. A fragment counts as absent once its promise is one and a half retentions old.
+**Fix.** In a network with a retention, the writer first asks with `GetPromises` (`takeover/candidate_blob.rs`). It sends `StoreBlob` only once q validators claim the blob, or it has the blob itself. A fragment counts as absent once its promise is one and a half retentions old, [unless its intent shows that enough validators keep the blob](retrievable-block-is-replaced.md).
 
 - That margin covers a writer that signs for half a retention after its upload, and the retention of that signature. No validator completes the header afterwards, so it cannot take a sequence that was reported as free.
 - Expired fragments count as absent only after the retrieval has had a quarter of the client's timeout. Safety does not need that delay, and the model has none. But a dropped header that one correct validator has locked needs the liars' votes for its replacement.

@@ -37,6 +37,11 @@ pub enum IntentKind {
         timestamp: Timestamp,
         is_replacement: bool,
     },
+    /// Like `Confirmed`, and "a quorum has synced an intent for this header together with its fragments."
+    ConfirmedUpload {
+        timestamp: Timestamp,
+        is_replacement: bool,
+    },
 }
 
 /// The header that the writer of `round` is about to sign. It authorizes no vote for that header.
@@ -76,7 +81,8 @@ impl Intent {
             IntentKind::OrdinaryV3 => false,
             IntentKind::ReplacementV3(_) => true,
             IntentKind::Prepared { is_replacement, .. }
-            | IntentKind::Confirmed { is_replacement, .. } => is_replacement,
+            | IntentKind::Confirmed { is_replacement, .. }
+            | IntentKind::ConfirmedUpload { is_replacement, .. } => is_replacement,
         }
     }
 
@@ -84,9 +90,9 @@ impl Intent {
     pub fn get_timestamp(&self) -> Option<Timestamp> {
         match self.kind {
             IntentKind::OrdinaryV3 | IntentKind::ReplacementV3(_) => None,
-            IntentKind::Prepared { timestamp, .. } | IntentKind::Confirmed { timestamp, .. } => {
-                Some(timestamp)
-            }
+            IntentKind::Prepared { timestamp, .. }
+            | IntentKind::Confirmed { timestamp, .. }
+            | IntentKind::ConfirmedUpload { timestamp, .. } => Some(timestamp),
         }
     }
 

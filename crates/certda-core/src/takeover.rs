@@ -5,8 +5,8 @@
 //! that enough of them lack was never signed. No decision depends on a timeout.
 
 use crate::{
-    AppId, Certificate, Intent, Intents, LOCK_WINDOW, Lock, Network, RoundPromise, StateHeader,
-    StateProposal, Thresholds, ValidatorIndex, Verified, WriterRound,
+    AppId, Certificate, Intent, IntentKind, Intents, LOCK_WINDOW, Lock, Network, RoundPromise,
+    StateHeader, StateProposal, Thresholds, ValidatorIndex, Verified, WriterRound,
 };
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +19,35 @@ pub struct Candidate {
     pub is_replacement: bool,
     /// That of its intent, if it has one.
     pub round: Option<WriterRound>,
+    pub keepers: Keepers,
+}
+
+/// What a candidate's intent shows of the validators that keep its blob past the retention (S13).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Keepers {
+    /// Those that stored the blob may lack the intent. A few expired fragments could then block the
+    /// chain beside a silent validator, so they count as absent.
+    #[default]
+    Unknown,
+    /// The intent needs all validators. Either `k` correct ones have it with their fragments, or the
+    /// correct ones' promises drop it.
+    EnoughUnlessDropped,
+    /// A quorum has synced an intent with its fragments.
+    Enough,
+}
+
+impl Keepers {
+    fn from_intent(intent: &Intent, thresholds: Thresholds) -> Self {
+        match intent.kind {
+            IntentKind::ConfirmedUpload { .. } => Self::Enough,
+            IntentKind::Prepared { fast_quorum, .. }
+                if usize::from(fast_quorum) >= thresholds.validator_count() =>
+            {
+                Self::EnoughUnlessDropped
+            }
+            _ => Self::Unknown,
+        }
+    }
 }
 
 /// What follows a header of the chain.
@@ -198,6 +227,7 @@ impl Promises {
                 header: intent.header,
                 is_replacement: intent.is_replacement() || is_in_range,
                 round: Some(intent.round),
+                keepers: Keepers::from_intent(intent, self.thresholds),
             };
             (candidate, mark.is_some() || intent.is_replacement())
         });
@@ -205,6 +235,7 @@ impl Promises {
             header: *proposal.header(),
             is_replacement: true,
             round: None,
+            keepers: Keepers::Unknown,
         };
         let locked = self.list_signed_headers(previous).into_iter();
         let (mut candidates, dropped): (Vec<_>, Vec<_>) =

@@ -42,8 +42,12 @@ impl Validator {
         account: &Arc<AppAccount>,
         intent: Intent,
     ) -> StartedWrite {
-        let IntentKind::Confirmed { timestamp, .. } = intent.kind else {
-            let cause = "the intent of ConfirmIntent is not of the kind Confirmed".to_owned();
+        let (IntentKind::Confirmed { timestamp, .. }
+        | IntentKind::ConfirmedUpload { timestamp, .. }) = intent.kind
+        else {
+            let cause =
+                "the intent of ConfirmIntent is not of the kind Confirmed or ConfirmedUpload"
+                    .to_owned();
             return Err(Refusal::MalformedRequest { cause });
         };
         account.reserve_control_request()?;

@@ -53,15 +53,24 @@ impl Announcement {
         ))
     }
 
-    /// For a blob that a quorum has stored from `timestamp`.
+    /// For a blob that a quorum has stored from `timestamp`. With `is_upload`, a quorum has stored it
+    /// together with an intent for this header.
     pub async fn confirm_intent(
         self,
         context: &Arc<Context>,
         timestamp: Timestamp,
+        is_upload: bool,
     ) -> Result<(), Interruption> {
-        let kind = IntentKind::Confirmed {
-            timestamp,
-            is_replacement: self.is_replacement,
+        let is_replacement = self.is_replacement;
+        let kind = match is_upload {
+            true => IntentKind::ConfirmedUpload {
+                timestamp,
+                is_replacement,
+            },
+            false => IntentKind::Confirmed {
+                timestamp,
+                is_replacement,
+            },
         };
         let request = Request::ConfirmIntent(self.sign_intent(context, kind));
         Exchange::from_request(context, request)
@@ -97,9 +106,11 @@ impl Announcement {
                 result => result?,
             }
             permit.record_quorum();
-            return self.confirm_intent(context, exchange.timestamp()).await;
+            return self
+                .confirm_intent(context, exchange.timestamp(), false)
+                .await;
         }
-        self.confirm_intent(context, timestamp).await?;
+        self.confirm_intent(context, timestamp, false).await?;
         permit.record_quorum();
         Ok(())
     }
@@ -154,7 +165,7 @@ impl Announcement {
             if is_waiting {
                 sleep(wait).await;
             }
-            self.confirm_intent(context, timestamp).await
+            self.confirm_intent(context, timestamp, true).await
         };
         let is_fast = tokio::select! {
             biased;

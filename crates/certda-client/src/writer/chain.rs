@@ -16,8 +16,8 @@
 
 use super::announcement::Announcement;
 use certda_core::{
-    AppId, BlobId, Candidate, Certificate, Promises, StateHeader, StateRoot, Successor, Timestamp,
-    ValidatorIndex, Verified, WriterRound,
+    AppId, BlobId, Candidate, Certificate, Keepers, Promises, StateHeader, StateRoot, Successor,
+    Timestamp, ValidatorIndex, Verified, WriterRound,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -58,11 +58,15 @@ pub(super) enum Step {
     StoreCandidate {
         header: StateHeader,
         needs_offer: bool,
+        /// Expired fragments do not count as absent.
+        is_kept: bool,
         promise_count: usize,
     },
     ConfirmCandidate {
         announcement: Announcement,
         timestamp: Timestamp,
+        /// The intent is a `ConfirmedUpload`.
+        is_upload: bool,
         /// That of the intent which made it a candidate.
         earlier_round: Option<Box<WriterRound>>,
     },
@@ -104,6 +108,7 @@ struct CandidateBlob {
     stored_at: Option<Timestamp>,
     absent: BTreeSet<ValidatorIndex>,
     needs_offer: bool,
+    is_kept: bool,
     /// The promises that precede the answers in `absent`.
     promise_count: usize,
 }
@@ -395,7 +400,9 @@ impl Chain {
                 header,
                 is_replacement,
                 round: earlier_round,
+                keepers,
             } = candidate;
+            let is_kept = keepers != Keepers::Unknown;
             let promise_count = takeover.promises.promise_count();
             // A validator that lacked its fragment may have accepted it before its late promise.
             let is_outdated = |blob: &CandidateBlob| {
@@ -403,14 +410,18 @@ impl Chain {
                     && takeover.promises.is_lost(&header, &blob.absent)
             };
             let blob = takeover.blobs.get(&header);
-            if blob.is_none_or(|blob| (blob.needs_offer && !needs_offer) || is_outdated(blob)) {
+            if blob.is_none_or(|blob| (blob.needs_offer && !needs_offer) || is_outdated(blob))
+                || blob.is_some_and(|blob| blob.stored_at.is_none() && blob.is_kept != is_kept)
+            {
                 self.steps.push_back(Step::StoreCandidate {
                     header,
                     needs_offer,
+                    is_kept,
                     promise_count,
                 });
                 let blob = takeover.blobs.entry(header).or_default();
                 (blob.needs_offer, blob.promise_count) = (needs_offer, promise_count);
+                blob.is_kept = is_kept;
                 blob.absent.clear();
             }
             let blob = &takeover.blobs[&header];
@@ -426,6 +437,7 @@ impl Chain {
                     (self.steps).push_back(Step::ConfirmCandidate {
                         announcement,
                         timestamp,
+                        is_upload: keepers == Keepers::Enough,
                         earlier_round: earlier_round.map(Box::new),
                     });
                 }

@@ -338,16 +338,26 @@ impl Driver {
                 Step::StoreCandidate {
                     header,
                     needs_offer,
+                    is_kept,
                     promise_count,
                 } => {
                     let events = self.create_event_sender();
                     self.start_step(async move {
-                        store_candidate(&context, header, needs_offer, promise_count, events).await
+                        store_candidate(
+                            &context,
+                            header,
+                            needs_offer,
+                            is_kept,
+                            promise_count,
+                            events,
+                        )
+                        .await
                     });
                 }
                 Step::ConfirmCandidate {
                     announcement,
                     timestamp,
+                    is_upload,
                     earlier_round,
                 } => {
                     context.record_candidate(announcement.header, earlier_round.as_deref());
@@ -355,7 +365,9 @@ impl Driver {
                         earlier_round.is_some_and(|round| self.rounds.is_own_round(&round));
                     (self.history.lock()).record_candidate(&announcement.header, is_own);
                     self.start_step(async move {
-                        announcement.confirm_intent(&context, timestamp).await?;
+                        announcement
+                            .confirm_intent(&context, timestamp, is_upload)
+                            .await?;
                         Ok(Event::Announced {
                             sequence: announcement.header.sequence,
                         })

@@ -145,11 +145,13 @@ impl Drop for LoggedBlocks<'_> {
 }
 
 /// Has a quorum store the blob of a candidate, and reports the validators without a usable fragment
-/// meanwhile. With `needs_offer`, it starts only once a call has brought the block.
+/// meanwhile. With `needs_offer`, it starts only once a call has brought the block. With `is_kept`, an
+/// expired fragment is usable.
 pub(super) async fn store_candidate(
     context: &Arc<Context>,
     header: StateHeader,
     needs_offer: bool,
+    is_kept: bool,
     promise_count: usize,
     events: Sender<Event>,
 ) -> Result<Event, Interruption> {
@@ -174,7 +176,7 @@ pub(super) async fn store_candidate(
     let fragments = match blob {
         Some(blob) => Fragments::OnRequest(blob),
         None if context.client.network.has_expiry() => {
-            wait_for_fragments(context, header, &mut report_absent).await?
+            wait_for_fragments(context, header, is_kept, &mut report_absent).await?
         }
         None => Fragments::OfHeader(header),
     };

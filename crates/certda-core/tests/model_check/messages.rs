@@ -73,6 +73,7 @@ pub enum IntentStage {
         timestamp: u8,
     },
     Confirmed,
+    ConfirmedUpload,
     /// Of format version 3.
     Stored,
 }
@@ -111,6 +112,10 @@ impl IntendedPath {
         let intent = create_intent(self.path.as_str(), self.round, is_replacement);
         let kind = match self.stage {
             IntentStage::Confirmed => return intent,
+            IntentStage::ConfirmedUpload => IntentKind::ConfirmedUpload {
+                timestamp: intent.get_timestamp().unwrap_or_default(),
+                is_replacement,
+            },
             IntentStage::Prepared {
                 fast_quorum,
                 timestamp,

@@ -42,6 +42,10 @@ pub const CONFIRMED: IntentKind = IntentKind::Confirmed {
     timestamp: TIMESTAMP,
     is_replacement: true,
 };
+pub const CONFIRMED_UPLOAD: IntentKind = IntentKind::ConfirmedUpload {
+    timestamp: TIMESTAMP,
+    is_replacement: true,
+};
 pub const BLOB_HEADER: BlobHeader = BlobHeader {
     app_id: APP_ID,
     size: 7,

@@ -425,12 +425,13 @@ pub fn list_proposal_kinds() -> [ProposalKind; 3] {
     ]
 }
 
-pub fn list_intent_kinds() -> [IntentKind; 4] {
+pub fn list_intent_kinds() -> [IntentKind; 5] {
     [
         IntentKind::OrdinaryV3,
         IntentKind::ReplacementV3(create_stored_denials()),
         PREPARED,
         CONFIRMED,
+        CONFIRMED_UPLOAD,
     ]
 }
 

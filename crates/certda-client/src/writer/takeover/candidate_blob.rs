@@ -25,10 +25,11 @@ const RETRIEVAL_TIMEOUT_DIVISOR: u32 = 4;
 type Claims = BTreeMap<ValidatorIndex, Option<Timestamp>>;
 
 /// Returns once `q` validators claim the blob of `header`, or this writer has it. Meanwhile passes
-/// the validators without a usable fragment to `report_absent`.
+/// the validators without a usable fragment to `report_absent`. With `is_kept`, an expired one is usable.
 pub(super) async fn wait_for_fragments<F: Future<Output = ()>>(
     context: &Arc<Context>,
     header: StateHeader,
+    is_kept: bool,
     report_absent: impl FnMut(BTreeSet<ValidatorIndex>) -> F,
 ) -> Result<Fragments, Interruption> {
     let (sender, receiver) = watch::channel(Claims::new());
@@ -37,7 +38,7 @@ pub(super) async fn wait_for_fragments<F: Future<Output = ()>>(
         blob = context.offers.wait_for_blob(&header) => Ok(Fragments::OnRequest(blob)),
         result = poll_claims(context, &header, &sender) => result.map(|()| Fragments::OfHeader(header)),
         fragments = retrieve_candidate(context, header) => Ok(fragments),
-        never = watch_absences(context, receiver, report_absent) => match never {},
+        never = watch_absences(context, receiver, is_kept, report_absent) => match never {},
     }
 }
 
@@ -95,6 +96,7 @@ async fn retrieve_candidate(context: &Context, header: StateHeader) -> Fragments
 async fn watch_absences<F: Future<Output = ()>>(
     context: &Context,
     mut claims: watch::Receiver<Claims>,
+    is_kept: bool,
     mut report_absent: impl FnMut(BTreeSet<ValidatorIndex>) -> F,
 ) -> std::convert::Infallible {
     let reader = Reader::new(context.client.clone());
@@ -114,7 +116,7 @@ async fn watch_absences<F: Future<Output = ()>>(
     loop {
         tokio::select! {
             biased;
-            () = &mut clock_sample => has_time = true,
+            () = &mut clock_sample, if !is_kept => has_time = true,
             _ = claims.changed() => {}
         }
         let now = has_time.then(|| reader.estimate_validator_time());

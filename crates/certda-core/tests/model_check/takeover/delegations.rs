@@ -89,6 +89,7 @@ fn a_writer_key_takes_over_beside_a_liar_and_a_wipe() {
 fn a_writer_key_replaces_a_lost_blob() {
     check_scenario(Scenario {
         first_delegated_index: Some(1),
+        fast_quorum: 3,
         expiry_count: 1,
         ..FOUR
     });

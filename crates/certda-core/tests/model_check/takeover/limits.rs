@@ -18,12 +18,14 @@ fn without_its_time_limit_a_paused_writer_takes_a_free_sequence() {
     });
 }
 
+/// The blob of a state is stored apart from its intent, so too few validators may keep it.
 /// The holder of the lost header never votes for its replacement.
 #[test]
 #[should_panic(expected = "violated: the correct validators can certify another block")]
 fn known_issue_a_replacement_needs_the_vote_of_a_liar() {
     check_scenario(Scenario {
         expiry_count: 1,
+        posts_states: true,
         ..FOUR_WITH_A_LIAR
     });
 }

@@ -99,6 +99,7 @@ fn a_lost_header_needs_the_replacement_domain() {
     check_scenario(mutate_scenario(
         Mutation::ReplacementRange,
         Scenario {
+            fast_quorum: 3,
             expiry_count: 1,
             ..FOUR
         },

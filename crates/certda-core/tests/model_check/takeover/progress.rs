@@ -71,7 +71,8 @@ impl Takeovers {
             }
             // The writer renews no fragment of a blob that it cannot retrieve, so those expire in time.
             let lacking = (0..nodes.len()).filter(|index| {
-                self.scenario.has_leftover_fragments || !self.has_fragment(&nodes[*index], path)
+                (self.scenario.has_leftover_fragments && !upload.is_kept)
+                    || !self.has_usable_fragment(&nodes[*index], path, upload.is_kept)
             });
             let absent: IndexSet = lacking.map(|index| 1 << index).sum();
             if !upload.needs_offer && absent != upload.absent {

@@ -157,9 +157,11 @@ fn five_and_seven_validators_beside_liars_and_a_wipe() {
     });
 }
 
+/// With the default `fast_quorum`, no expired block would be replaced.
 #[test]
 fn a_lost_blob_is_replaced_beside_a_restart() {
     check_scenario(Scenario {
+        fast_quorum: 3,
         expiry_count: 1,
         restart_count: 1,
         ..FOUR
@@ -196,11 +198,21 @@ fn the_last_fragments_of_a_blob_block_no_takeover_beside_a_silent_validator() {
     });
 }
 
+/// The liar could withhold its vote from a replacement.
+#[test]
+fn an_expired_block_is_not_replaced_beside_a_liar() {
+    check_scenario(Scenario {
+        expiry_count: 1,
+        ..FOUR_WITH_A_LIAR
+    });
+}
+
 /// The liar can withhold its vote from the replacement.
 #[test]
 fn a_lost_blob_beside_a_liar() {
     check_scenario(Scenario {
         expiry_count: 1,
+        posts_states: true,
         unchecked_properties: &[NoSplitLocks],
         ..FOUR_WITH_A_LIAR
     });
@@ -284,11 +296,13 @@ fn list_large_scenarios() -> [Scenario; 10] {
             ..resize_committee(7, 1, LARGE)
         },
         Scenario {
+            fast_quorum: 3,
             expiry_count: 1,
             ..LARGE
         },
         Scenario {
             expiry_count: 1,
+            posts_states: true,
             unchecked_properties: &[NoSplitLocks],
             ..with_liar
         },
@@ -435,10 +449,12 @@ mod large {
     #[ignore = "takes minutes of CPU time"]
     fn a_lost_blob_with_three_writers_or_late_promises() {
         let scenario = Scenario {
+            fast_quorum: 3,
             expiry_count: 1,
             ..FOUR
         };
         check_scenario(Scenario {
+            fast_quorum: 4,
             writer_count: 3,
             content_count: 3,
             posts_states: true,

@@ -104,11 +104,14 @@ impl Takeovers {
             .count()
     }
 
+    /// With `is_kept`, an expired fragment counts too.
+    pub(super) fn has_usable_fragment(&self, node: &Node, path: Path, is_kept: bool) -> bool {
+        self.has_fragment(node, path) || (is_kept && node.kept_fragments & get_blob_bit(path) != 0)
+    }
+
     /// Whether `k` of `nodes` deliver a fragment to a writer, expired or not.
     pub(super) fn is_retrievable(&self, nodes: &[Node], path: Path) -> bool {
-        let is_holder = |node: &&Node| {
-            self.has_fragment(node, path) || node.kept_fragments & get_blob_bit(path) != 0
-        };
+        let is_holder = |node: &&Node| self.has_usable_fragment(node, path, true);
         nodes.iter().filter(is_holder).count() >= self.thresholds.data_fragment_count()
     }
 
@@ -131,7 +134,7 @@ impl Takeovers {
     }
 
     /// As `store_candidate`. The app may supply any block, so the upload can always succeed. A retrieval
-    /// may be slow, so an expired fragment can always count as absent.
+    /// may be slow, so an expired fragment can count as absent whenever the writer allows that.
     fn list_uploads(
         &mut self,
         state: &State,
@@ -148,7 +151,7 @@ impl Takeovers {
             let lacking = state
                 .nodes
                 .iter()
-                .filter(|node| !self.has_fragment(node, path));
+                .filter(|node| !self.has_usable_fragment(node, path, upload.is_kept));
             let absent: IndexSet = (lacking.map(|node| node.indexes[writer_index].into()))
                 .chain(state.nodes.len()..self.scenario.validator_count)
                 .map(|index| 1 << index)

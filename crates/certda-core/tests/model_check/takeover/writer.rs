@@ -24,6 +24,8 @@ pub struct Request {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct CandidateUpload {
     pub needs_offer: bool,
+    /// Expired fragments do not count as absent.
+    pub is_kept: bool,
     promise_count: usize,
     /// The validators that were last reported to lack their fragments.
     pub absent: IndexSet,
@@ -74,6 +76,13 @@ pub fn get_answer_bit(message: Message) -> u16 {
     }
 }
 
+fn create_prepared_stage(scenario: &Scenario) -> IntentStage {
+    IntentStage::Prepared {
+        fast_quorum: u8::try_from(scenario.fast_quorum).expect("the committee is small"),
+        timestamp: 0,
+    }
+}
+
 impl Writer {
     /// The header that a new post would follow, unless the app has posted or the chain accepts none.
     pub fn find_post_predecessor(&self) -> Option<Path> {
@@ -101,19 +110,12 @@ impl Writer {
         requests.for_each(|own| own.required_count = None);
     }
 
-    fn send_intent(&mut self, announcement: Announcement, is_prepared: bool, scenario: &Scenario) {
-        let fast_quorum = u8::try_from(scenario.fast_quorum).expect("the committee is small");
+    fn send_intent(&mut self, announcement: Announcement, stage: IntentStage, scenario: &Scenario) {
         let intended = IntendedPath {
             path: Path::from_header(&announcement.header),
             round: self.round,
             is_replacement: announcement.is_replacement,
-            stage: match is_prepared {
-                true => IntentStage::Prepared {
-                    fast_quorum,
-                    timestamp: 0,
-                },
-                false => IntentStage::Confirmed,
-            },
+            stage,
         };
         self.send_request(
             Message::Intent(intended),
@@ -137,14 +139,16 @@ impl Writer {
         if required_count.replace(fast_quorum) >= Some(fast_quorum) {
             return self.end_announcement(intended.path);
         }
-        let stage = IntentStage::Confirmed;
+        let stage = IntentStage::ConfirmedUpload;
         let confirmation = Message::Intent(IntendedPath { stage, ..intended });
         self.send_request(confirmation, scenario.get_thresholds().quorum());
     }
 
     fn handle_acceptance(&mut self, message: Message, scenario: &Scenario) {
         let event = match message {
-            Message::Intent(intended) if intended.stage == IntentStage::Confirmed => {
+            Message::Intent(intended)
+                if !matches!(intended.stage, IntentStage::Prepared { .. }) =>
+            {
                 return self.end_announcement(intended.path);
             }
             Message::Intent(intended) => return self.handle_prepared(intended, scenario),
@@ -199,7 +203,11 @@ impl Writer {
                     let header = create_header(path.as_str());
                     let announcement = self.chain.append_block(header.blob_id, header.state_root);
                     let announcement = announcement.expect("the chain accepts blocks");
-                    self.send_intent(announcement, !scenario.posts_states, scenario);
+                    let stage = match scenario.posts_states {
+                        true => IntentStage::Confirmed,
+                        false => create_prepared_stage(scenario),
+                    };
+                    self.send_intent(announcement, stage, scenario);
                     self.posts.insert(path);
                 }
             }
@@ -229,17 +237,28 @@ impl Writer {
             Step::StoreCandidate {
                 header,
                 needs_offer,
+                is_kept,
                 promise_count,
             } => {
                 let upload = CandidateUpload {
                     needs_offer,
+                    is_kept,
                     promise_count,
                     absent: 0,
                 };
                 self.uploads.insert(Path::from_header(&header), upload);
             }
-            Step::ConfirmCandidate { announcement, .. } => {
-                self.send_intent(announcement, mutation == Some(Mutation::Finish), scenario);
+            Step::ConfirmCandidate {
+                announcement,
+                is_upload,
+                ..
+            } => {
+                let stage = match is_upload {
+                    _ if mutation == Some(Mutation::Finish) => create_prepared_stage(scenario),
+                    true => IntentStage::ConfirmedUpload,
+                    false => IntentStage::Confirmed,
+                };
+                self.send_intent(announcement, stage, scenario);
             }
             Step::EndTakeover { .. } => (self.view, self.uploads) = (None, BTreeMap::new()),
             Step::SendMark(plan) => {

@@ -77,6 +77,31 @@ async fn an_expired_header_is_finished_beside_each_liar() {
     }
 }
 
+/// Validators 0 and 1 keep the blob, and validator 0 has locked the header. While the next writer cannot
+/// reach that one, the other three report no lock, and at most one fragment.
+#[tokio::test(start_paused = true)]
+async fn an_expired_header_is_not_replaced_while_its_voter_is_slow() {
+    let liar = [(3, ValidatorBehavior::InvalidVotes)];
+    let (world, app) = start_app(4, &liar, SHORT_RETENTION).await;
+    let (process, writer) = app.start_writer(app.primary, |validator, request| match request {
+        Request::Prepare { .. } => validator.0 != 2,
+        request => validator == TARGET || find_proposed_header(request).is_none(),
+    });
+    process.spawn(async move { drop(post_state(&writer, OneCall, STATE_ROOT).await) });
+    sleep(Duration::from_secs(1)).await;
+    process.kill();
+    isolate_validators(&world).await;
+
+    let (process, writer) = app.start_writer(app.add_host(), |validator, request| {
+        validator != TARGET && !matches!(request, Request::GetFragments { .. })
+    });
+    post_state(&writer, OneCall, StateRoot([2; 32]))
+        .await
+        .unwrap_err();
+    process.kill();
+    assert_lost_header_is_finished(&app).await;
+}
+
 /// Calls `synchronize` until it succeeds, which must take less than two retentions.
 async fn synchronize_with_retries(app: &FailoverApp) -> u64 {
     let (process, writer) = app.start_writer(app.add_host(), |_, _| true);
