@@ -57,7 +57,7 @@ In the phase after each of these, the median was back at 4 to 12 ms and no reque
 | Waiting reads delay every new connection to the gateway | Streams may take three quarters of the connections. A read that waits for a budget keeps one of the rest for 5 s or more, and is never closed. The listen backlog is served in order, and beyond its 4,096 entries the kernel drops connections | [Fixed later](bugs/readers-take-gateway-connections.md) |
 | A flood of one app's head can get other readers of that head refused | The shares of lookups are by app and state, and not by client address. It needed validators that were saturated too | [Fixed later](bugs/lookup-flood-refuses-other-readers.md) |
 
-Closing waiting reads for a new connection was considered, and not built. Each connection is still spared for 1 s, so by calculation that divides the delay by about five, and does not bound it.
+Closing waiting reads for a new connection was considered, and not built at that time. Each connection is still spared for 1 s, so by calculation that divides the delay by about five, and does not bound it.
 A bound needs a limit for each address, which a proxy has.
 
 Not tested: a disk, separate machines, more than seven validators, and floods from hundreds of addresses.

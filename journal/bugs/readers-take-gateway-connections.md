@@ -12,6 +12,8 @@
   Without that second, an app that opened 200 connections before it wrote to them lost some, which `a_gateway_serves_more_apps_than_it_has_descriptors` showed.
 - `/health`, `/ready` and `/metrics` are exempt, so a flood fails no health check.
 
+With `scripts/check-floods` on a busy machine, an app's slowest write on a new connection then took 1.1 s beside streams, heads and slow downloads, and under 1 s beside idle connections, unread refusals or slow uploads.
+
 **Cost.** At the limit, a stream or a download can be closed. A client that needs over 50 ms to send its headers can be closed during a flood.
 
 **Tests.** `waiting_reads_on_every_connection_delay_no_new_one`, `writes_take_the_connections_of_waiting_reads`, `the_followers_of_one_address_*`, and the unit tests of `connection_shares` and `idle_connections`.
