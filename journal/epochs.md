@@ -24,28 +24,27 @@ Epoch 0 is the first network file. A *new seat* is one whose validator starts wi
 
 ## Choosing an amendment
 
-Each validator keeps two values for the next amendment: `current_attempt`, which is initially 0 and outlasts an epoch, and `lock`, a prepare certificate or none. It syncs them before a signature leaves.
+Each validator keeps three values for the next amendment: `current_attempt`, which is 0 when an epoch begins, `lock`, a prepare certificate or none, and its highest *reservation* (A7). It syncs them before a signature leaves.
 
 | | Rule |
 |---|---|
-| **A1** | A *draft* is an amendment and an *attempt*, which is the time at which the draft was made. Anyone can make one. A retry is the same amendment with a later attempt. |
-| **A2** | On its operator's command, a validator *approves* a draft if the attempt is above `current_attempt` and at most `clock_allowance` ahead of its clock, if `lock` is none or for the same amendment, and if H7 allows it. It sets `current_attempt` to the attempt. q approvals of one draft are a *prepare certificate*. Repeating the command returns the stored approval, unless its attempt has been closed since. |
+| **A1** | A *draft* is an amendment and an *attempt*, which is the time at which the draft was made, or just above the closed attempts if those are later. Anyone can make one. A retry is the same amendment with a later attempt. |
+| **A2** | On its operator's command, a validator *approves* a draft if the attempt is above `current_attempt` and reserved (A7), if `lock` is none or for the same amendment, and if H7 allows it. It sets `current_attempt` to the attempt. q approvals of one draft are a *prepare certificate*. Repeating the command returns the stored approval, unless its attempt has been closed since. |
 | **A3** | Given a prepare certificate whose attempt is at least `current_attempt`, a validator makes it its `lock`, sets `current_attempt` to its attempt, and signs a *commit*. This needs no operator. A commit is a vote under S4: it has a timestamp in the vote window, and q commits with one attempt and one timestamp certify the amendment. |
 | **A4** | Given a prepare certificate whose attempt is below `current_attempt`, a validator signs nothing. If the certificate is for another amendment than `lock`, and of a higher attempt, it clears `lock`. Otherwise it ignores it. |
-| **A5** | On its operator's command, a validator *withdraws*: it raises `current_attempt` to its clock plus twice `clock_allowance` and 1 ms, which is above every attempt approved so far. If a change is stuck, all operators withdraw, wait three times `clock_allowance`, and then approve a new draft of the highest lock's amendment, or of any amendment if there is no lock. No liar can make that attempt fail. |
-| **A6** | After a loss, a validator approves and commits nothing until its full pass (S10) ends. It then withdraws, and takes the highest lock in the answers as its own. |
-| **A7** | A validator signs its first commit of an epoch only once q seats have reported its lock, with `current_attempt` still at that attempt. It syncs that *decision*, and from then on ignores every prepare certificate for another amendment. [This needs no clock](bugs/future-approval-forks-an-epoch.md#the-decision). In the model, those reports are the commits, and a decision is their certificate. |
+| **A5** | On its operator's command, a validator *withdraws*: it reserves an attempt above the reservations of a quorum, and so above every attempt approved so far, and raises `current_attempt` to it. If a change is stuck, all operators withdraw, and then approve a new draft of the highest lock's amendment, or of any amendment if there is no lock. No liar can make that attempt fail. |
+| **A6** | After a loss, a validator approves and commits nothing until its full pass (S10) ends. It takes the highest lock and the highest reservation in the answers as its own, and then withdraws. |
+| **A7** | A quorum stores what a signature depends on, before that signature leaves. For an approval this is a *reservation*: q signatures on an attempt that is at least as high. A validator signs one for any peer if the attempt is in its vote window, or ahead of it and at most 1 ms above its own reservation. For a commit it is the lock, with `current_attempt` still at that attempt. q seats must have had it at one instant, which two answers with one boot id show. In the model, the reports of a lock are the commits. |
 
-`current_attempt` never falls within an epoch, so a validator approves and withdraws (A6 too) only while its clock is within `clock_allowance` of those of q - 1 peers.
-A later epoch [discards a value that only wrong clocks can have produced](bugs/clock-error-blocks-later-amendments.md).
+`current_attempt` never falls within an epoch. One wrong clock cannot raise it, since a quorum signs each reservation. After the clocks of a quorum were ahead, attempts rise from the reservation in steps of 1 ms.
 
 A validator with an open approval polls the others for theirs, so whoever sees q approvals forms the prepare certificate. `Commit` carries every lock to everyone.
 Holders of a lock collect the commits in turn, as in a completion (S15). So the ordinary change takes each operator one command, and so does a retry with a rival draft.
 A withdrawal is needed only if liars keep revealing prepare certificates late. It does not cancel an amendment that is already prepared.
 
 Why it is safe: q commits in attempt a leave f + 1 correct validators locked before they approve anything later. The first later prepare certificate for another amendment
-needs one of them, and only such a certificate could have cleared that lock. A6 works because a full pass ends more than twice `clock_allowance` after the start,
-which is later than any attempt that the validator can have entered before.
+needs one of them, and only such a certificate could have cleared that lock. A6 works because of A7: f + 1 correct validators had each forgotten signature's reservation or lock at one instant,
+and every later full pass asks one of them. [No step of this reads a clock](bugs/future-approval-forks-an-epoch.md).
 
 An amendment is valid if all of these hold (*not modelled*):
 
@@ -126,12 +125,13 @@ Every signed message starts with its domain and the network id.
 | `Approve { draft }`, `Withdraw` | The validator's own operator | The approval, or a refusal with `current_attempt`, `lock` or the seats that H7 counts |
 | `GetApproval { attempt, amendment_hash }` | A validator | The approval of that draft, if it is the latest one |
 | `GetAmendmentLock` | Anyone | `lock`, with its amendment. Catch-up answers carry its attempt (A6) |
+| `SignReservation { attempt, previous }`, `ExchangeReservation { reservation }` | A validator | A vote; the highest reservation, once synced (A7). Catch-up answers carry it too (A6) |
 | `Commit { prepare certificate, amendment, timestamp }` | A validator | A commit (A3), or a refusal after A4 |
 | `GetClaims { proposal, grant, delegation }` | A validator | Whether the validator claims that header or blob (V2), once it has synced the other two |
 | `SubmitDelegation { delegation }` | Anyone | Done, once it is in force and synced |
 | Every other request, except `Authenticate` | | Names its epoch, which is also that of its answer. A request of another epoch is refused with the validator's |
 
-Records: each certified amendment with the time at which it was synced (V7); `current_attempt`; `lock` and the latest approval, which the next amendment clears;
+Records: each certified amendment with the time at which it was synced (V7); `current_attempt`, the reservation, `lock` and the latest approval, which the next amendment clears;
 each app's delegation; each suspended app (H6); each removed lock (V8). Damage to any but the last is a loss of locks. A full disk must still take the first two.
 
 ## Counterexamples
@@ -155,7 +155,7 @@ Each of these mutations is refuted, so each rule is needed:
 | A3 | No commit phase; commit a closed attempt; add up commits of different attempts; no vote window | Two amendments |
 | A4 | Clear the lock for a lower attempt, or for the same amendment | Two amendments |
 | A4, A5 | Never clear a lock; lock a closed attempt; no withdrawal | The next attempt fails |
-| A6 | Reopen attempts; restore no lock | Two amendments |
+| A6, A7 | Close attempts by the clock, with or without a stored decision; restore no lock; approve before a quorum has the reservation; count an answer from before a loss | Two amendments |
 | H1, H2 | Clear the locks; vote in a closed epoch; add up votes of different epochs | A fork |
 | H1 | Forget unresolved votes; no new vote for the head | Fewer than k holders; a blocked chain |
 | H3 | No recovery; count peers of an earlier epoch | A fork, a hidden state, or fewer than k holders |
@@ -274,7 +274,7 @@ and leaked keys; an honest chain of two headers with two new seats and leaked ke
 - Only `agreement` runs product code. Steps are atomic, and a full pass is one step at its common instant; `model_check` covers its rounds, clocks and crashes.
 - Clocks: the vote window appears only as "a forgotten vote joins no certificate after the recovery". Amendments are chosen with n = 4 only, and the handover takes them as agreed.
 - `intents` has one header, two writers and no wipe, and checks no progress. Marks, lost blobs, and H5 and H6 for writers are only reviewed.
-- H7 appears as assumption 4, at the instant of the certificate. The real check sees no liars, and may be days older. A6's clock is assumed: `current_attempt` outlasts a wipe.
+- H7 appears as assumption 4, at the instant of the certificate. The real check sees no liars, and may be days older.
 - `handover` lets anyone vote for any signed header at any time. In the product only a lock has the app's signature, and a head has none.
   If rival locks keep a header from a new quorum, and at most f validators stored its certificate before it became old, it is never accepted.
 - More than one app, so H6's suspension is modelled as a full pass that does not end. Progress means that correct validators can always reach the goal; it does not show that a completer takes those steps.
@@ -289,11 +289,10 @@ and leaked keys; an honest chain of two headers with two new seats and leaked ke
 | How an answer names its epoch | A field in each vote and response. Or the request's epoch, checked before the request and again when its response is ready | The second: one check in the server covers every response. `WrongEpoch` then does not mean that the request had no effect |
 | An amendment's seats | All keys, which is 18 KB with 100 validators. Or only the changed ones | The changed keys, and all addresses: validity must not depend on the addresses in a local file |
 | Connections at a change | Close all. Or only those to a changed seat, and those of peers | The second. 300 apps would repeat 30,000 handshakes, and lose their congestion windows. Not measured |
-| `current_attempt` in a new epoch | Reset it, as first specified. Or keep it | Keep it. A validator that approves in epoch e + 1, loses its disk and recovers in epoch e would otherwise reopen that attempt. Found by reading; the model has one epoch |
-| A5's value | The clock plus twice `clock_allowance`, as first specified | 1 ms more. A3 commits an attempt that equals `current_attempt`, and the model's withdrawal is strictly above |
+| `current_attempt` in a new epoch | Reset it, as first specified. Or keep it | Release 0.3.0 kept it, for a validator that approves in epoch e + 1, loses its disk and recovers in epoch e. It is now reset: a quorum of e + 1 has stored the reservation, so that full pass meets the later epoch, as it must for the locks |
 
 The `agreement` model calls `AgreementState` with real signatures, through a cache of its results, and a mutation alters the call's input or result.
-All four scenarios reach exactly the state counts above, as they did with the model's own rules, and all 14 mutations are refuted.
+Before reservations were added, all four scenarios reached exactly the state counts above, as they did with the model's own rules. All 17 mutations are refuted.
 
 With 100 validators, on one core of a busy Zen 5 in the test profile, as the minimum of many calls in each of three alternating runs:
 

@@ -8,7 +8,7 @@
 | How approvals and locks spread | Every validator polls every peer all the time, as first specified. Or only one with an open approval polls, and a holder of a lock sends it in `Commit` | The second. An idle network sends nothing, and the validator whose approval completes the quorum finishes both rounds at once. The others retry after 1 s and 100 ms for each lower index, and then at up to 20 s |
 | Where the state is stored | A file of its own, whose deletion would look like a validator that has never approved. Or a log record that the index folds | The record. The store already treats a lost or rolled-back log and index as a loss of locks |
 | The lock in a full pass (A6) | A separate request to each peer; the whole lock in each page, which may be 640 KiB; or only its attempt in the page | The attempt, and a request only if it is higher than the own. The separate request was built first: its extra round trip made a validator at a distance of 1 s miss its deadline for `ready` in the simulation |
-| The clock check after a loss | Ask all peers, as an approval does. Or use the clock monitor's samples | The samples. With 13 validators, the extra statuses raised the traffic of a recovery's wait from at most 1.25 to 1.6 times the usual |
+| The clock check after a loss, until [reservations](bugs/future-approval-forks-an-epoch.md) replaced it | Ask all peers, as an approval does. Or use the clock monitor's samples | The samples. With 13 validators, the extra statuses raised the traffic of a recovery's wait from at most 1.25 to 1.6 times the usual |
 | Whether votes wait for the withdrawal of A6 | One recovery for both. Or the lock is restored in the full pass, and the withdrawal follows | The second: a skewed clock would otherwise keep a recovered validator from voting, and from answering the recoveries of others |
 | A rotation whose key file the process cannot read | The validator would retire. Or the operator's command says that it expects a rotation | The second, and the validator then refuses the approval |
 | A start with the key file from before a rotation | Retire, as first built: the directory then counted as a loss, so more than f such starts would have halted the network. Or refuse to start | The second, if the directory's own epoch has another key in that seat. An independent test found it |

@@ -221,6 +221,11 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         },
         Request::GetAmendmentLock,
         Request::Withdraw,
+        Request::SignReservation {
+            attempt: certda_core::Timestamp(u64::MAX),
+            previous: None,
+        },
+        Request::ExchangeReservation(None),
         Request::ListAppSummaries { after: None },
         Request::CatchUpApps {
             app_ids: List(vec![AppId::ZERO]),

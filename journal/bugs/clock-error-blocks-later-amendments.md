@@ -1,22 +1,17 @@
 # An amendment during a clock error blocked all later ones
 
 **Found by** an independent test of amendments. All clocks were a day ahead while an amendment passed. After the correction, every draft was refused as closed for that day, so a leaked key could not be replaced.
+Approvals, withdrawals or recoveries of more than f validators during the error blocked the unfinished epoch in the same way.
 
-**Cause.** `current_attempt` never fell, not even in a new epoch, because a recovery must also close the attempts of an epoch that the validator has forgotten.
+**Cause.** `current_attempt` never fell, not even in a new epoch, and no validator approved an attempt ahead of its clock. Recoveries relied on both.
 
-**Fix.** The first approval, withdrawal or recovery of a later epoch lowers a `current_attempt` that is above the value of a withdrawal at that moment, if a quorum confirms the clock.
-The new value is that of a withdrawal at the start of the process, computed from the monotonic clock.
+**Tried first.** A later epoch lowered a `current_attempt` that no correct clock could have produced. That left the unfinished epoch blocked, since a validator cannot tell a past error from clocks that are now behind.
+Letting the others finish a draft that more than f had approved gave two amendments for one epoch.
 
-**Why it is safe.** With correct clocks the condition never holds, so the modelled rules are unchanged. Otherwise the stored state is of an earlier epoch, so the validator has signed nothing in this one, except what it has forgotten.
-It forgot that before its process started, and those attempts stay closed if the clocks were correct when it signed, which A6 assumes anyway.
+**Fix.** A recovery now relies on [reservations](future-approval-forks-an-epoch.md#the-fix-reservations). Each epoch starts at attempt 0, and a draft may be 1 ms above the highest reservation whatever the clocks show.
+`network amend` chooses such an attempt.
 
-**Review.** An independent review agrees with that rule. A validator that has forgotten an approval of this epoch can end its recovery in an earlier one only if further disks are lost, since a quorum of this epoch confirmed its clock.
-A second rule let the others finish a draft that more than f had approved during the error. It [gave two amendments for one epoch](future-approval-forks-an-epoch.md), and was removed.
+**Limits.** An attempt that release 0.3.0 closed during a clock error has no reservation, and still blocks its epoch until the error has elapsed (`known_issue_a_clock_error_under_release_0_3_0_blocks_no_amendment`).
 
-**What remains.** More than f validators that withdraw, recover or approve an unfinished draft while the clocks of a quorum are ahead still block that epoch's amendment for the size of the error.
-Lowering `current_attempt` within an epoch would end that. It is not done because a validator cannot tell this case from clocks that are now behind, where it would reopen the attempts that its recovery has closed.
-
-**Cost.** None.
-
-**Tests.** `an_amendment_during_a_clock_error_blocks_no_later_one`, `only_a_later_epoch_discards_the_attempt_of_a_clock_error`,
-`known_issue_approvals_during_a_clock_error_block_no_amendment`, `known_issue_withdrawals_during_a_clock_error_block_no_amendment`.
+**Tests.** `an_amendment_during_a_clock_error_blocks_no_later_one`, `approvals_during_a_clock_error_block_no_amendment`, `withdrawals_during_a_clock_error_block_no_amendment`,
+`a_draft_exceeds_the_attempts_of_a_clock_error`, `a_draft_of_a_clock_error_can_be_finished_by_a_validator_that_missed_it`.

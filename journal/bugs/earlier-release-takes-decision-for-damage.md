@@ -1,6 +1,6 @@
 # Release 0.3.0 takes a stored decision for damage
 
-**Found by** an independent test of [rule A7](future-approval-forks-an-epoch.md#the-decision), on four processes.
+**Found by** an independent test of [rule A7](future-approval-forks-an-epoch.md#two-fixes-that-failed), on four processes.
 
 **Symptom.** A draft of 0.3.0 was finished after the upgrade, and the operators then started 0.3.0 again. Each validator that had decided exited with a corrupt index, and reported a lock loss at its next start.
 That persisted under the later release, so writes halted.

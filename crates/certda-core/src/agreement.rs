@@ -5,20 +5,21 @@
 
 use crate::{
     AgreementStatus, Amendment, AmendmentError, Approval, BlsSecretKey, Draft, DraftId, Epoch,
-    EpochAnswers, Network, PreparedAmendment, Refusal, Timestamp, ValidatorIndex, Verified, Vote,
-    VoteMessage, check_vote_window,
+    EpochAnswers, Network, PreparedAmendment, Refusal, Reservation, ReservationStatement,
+    Timestamp, ValidatorIndex, Verified, Vote, VoteMessage, check_vote_window,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeSet;
+use std::io;
 use std::time::Duration;
 
-/// What a seat has just answered. The deciding validator adds its own, without a clock difference.
+const ATTEMPT_STEP: Duration = Duration::from_millis(1);
+
+/// What a seat has just answered. The deciding validator adds its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SeatReport {
     /// Whether it is `ready` and healthy, which it may be with suspended apps (H6).
     pub is_ready: bool,
-    /// The difference between its clock and the deciding validator's.
-    pub clock_difference: Duration,
     /// Whether it holds the keys that the draft in question gives its seat, and so would keep its data.
     pub has_new_keys: bool,
 }
@@ -35,8 +36,7 @@ pub enum AgreementError {
         current_attempt: Timestamp,
     },
     #[error(
-        "the draft can be approved in {} ms; a delay of up to twice clock_allowance is normal just after \
-         any validator's recovery or withdrawal, and a longer one means that the drafting host's clock was ahead of this validator's",
+        "the draft can be approved in {} ms; the drafting host's clock was ahead of this validator's",
         delay.as_millis()
     )]
     FutureAttempt { delay: Duration },
@@ -44,17 +44,12 @@ pub enum AgreementError {
     Locked { lock: Box<PreparedAmendment> },
     #[error("the validator has not locked this prepare certificate")]
     NotLocked,
-    #[error("fewer than a quorum of seats have reported this validator's lock")]
-    UnconfirmedLock,
     #[error("timestamp is outside the vote window; the validator's time is {validator_time}")]
     OutsideVoteWindow { validator_time: Timestamp },
     #[error(
-        "{agreeing_count} seats answer with a clock that agrees with the validator's, and the quorum is {quorum}"
+        "too few seats answer with a clock that agrees with the validator's, so it cannot reserve the attempt"
     )]
-    UnconfirmedClock {
-        agreeing_count: usize,
-        quorum: usize,
-    },
+    UnreservedAttempt,
     #[error(
         "{} seats are changed or not ready, and the limit is {max_count}: {:?}",
         seats.len(),
@@ -77,8 +72,7 @@ impl From<AgreementError> for Refusal {
                 Recovering
                     | WrongEpoch { .. }
                     | FutureAttempt { .. }
-                    | UnconfirmedLock
-                    | UnconfirmedClock { .. }
+                    | UnreservedAttempt
                     | TooManyUnavailableSeats { .. }
             ),
             cause: error.to_string(),
@@ -86,39 +80,70 @@ impl From<AgreementError> for Refusal {
     }
 }
 
-/// `Open` and `Recovering` have the encodings of `false` and `true`, which release 0.3.0 stored.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum AgreementPhase {
-    #[default]
-    Open,
-    /// From a loss until [`AgreementState::finish_recovery`].
-    Recovering,
-    /// A quorum has had the lock, so its amendment is the only one that the validator commits in this epoch.
-    Decided,
-}
-
-/// Its loss is a loss of locks. A rule of a later epoch clears `lock`, `approval` and the decision.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Its loss is a loss of locks. A rule of a later epoch clears everything except `is_recovering`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct AgreementState {
-    /// The epoch of `lock` and `approval`.
     pub epoch: Epoch,
-    /// Never falls while the clocks are correct, not even in a new epoch: a recovery must also close
-    /// the attempts of an epoch that the validator had entered and has forgotten.
+    /// Never falls within an epoch.
     pub current_attempt: Timestamp,
     pub lock: Option<PreparedAmendment>,
     /// The latest one.
     pub approval: Option<Approval>,
-    pub phase: AgreementPhase,
+    /// From a loss until [`AgreementState::finish_recovery`].
+    pub is_recovering: bool,
+    /// The highest one.
+    pub reservation: Option<Reservation>,
+}
+
+/// Release 0.3.0 stored `is_recovering` as the last byte. That byte now holds flags, and a reservation follows it.
+const RECOVERING_FLAG: u8 = 1;
+const RESERVATION_FLAG: u8 = 2;
+
+impl BorshSerialize for AgreementState {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = RECOVERING_FLAG * u8::from(self.is_recovering)
+            + RESERVATION_FLAG * u8::from(self.reservation.is_some());
+        (
+            self.epoch,
+            self.current_attempt,
+            &self.lock,
+            &self.approval,
+            flags,
+        )
+            .serialize(writer)?;
+        (self.reservation.as_ref()).map_or(Ok(()), |reservation| reservation.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for AgreementState {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (epoch, current_attempt, lock, approval, flags): (_, _, _, _, u8) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        if flags & !(RECOVERING_FLAG | RESERVATION_FLAG) != 0 {
+            let message = format!("the agreement state has unknown flags {flags:#x}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        let reservation =
+            (flags & RESERVATION_FLAG != 0).then(|| Reservation::deserialize_reader(reader));
+        Ok(Self {
+            epoch,
+            current_attempt,
+            lock,
+            approval,
+            is_recovering: flags & RECOVERING_FLAG != 0,
+            reservation: reservation.transpose()?,
+        })
+    }
 }
 
 impl AgreementState {
-    /// A2, on the operator's command. The signature is the `approval` of the result.
+    /// A2, on the operator's command, once a quorum has stored a reservation of the attempt (A7).
+    /// The signature is the `approval` of the result.
     pub fn approve_draft(
         &self,
         vote_key: &BlsSecretKey,
         draft: Draft,
         reports: &EpochAnswers<SeatReport>,
-        now: Timestamp,
     ) -> Result<Self, AgreementError> {
         let network = reports.network();
         let mut next = self.enter_epoch(network)?;
@@ -135,14 +160,6 @@ impl AgreementState {
                 current_attempt,
             });
         }
-        let latest_attempt = now + network.parameters().clock_allowance;
-        // Whoever else has approved it: after a loss, A6 closes no later attempt.
-        if attempt > latest_attempt {
-            return Err(AgreementError::FutureAttempt {
-                delay: attempt.duration_since(latest_attempt),
-            });
-        }
-        check_clock(reports)?;
         match &next.lock {
             None => check_available_seats(&draft.amendment, reports)?,
             Some(lock) if lock.amendment == draft.amendment => {}
@@ -166,10 +183,7 @@ impl AgreementState {
     ) -> Result<Self, AgreementError> {
         let mut next = self.enter_epoch(network)?;
         next.check_recovered()?;
-        next.check_epoch(prepared)?;
-        if next.has_decided_against(prepared) {
-            return Ok(next);
-        }
+        next.check_epoch(prepared.certificate.epoch)?;
         if prepared.attempt() >= next.current_attempt {
             next.current_attempt = prepared.attempt();
             // Another set of signers is no reason for another sync.
@@ -185,28 +199,8 @@ impl AgreementState {
         Ok(next)
     }
 
-    /// A7. `reports` are what the seats have just answered, this one included.
-    pub fn decide_amendment(
-        &self,
-        id: DraftId,
-        reports: &EpochAnswers<AgreementStatus>,
-    ) -> Result<Self, AgreementError> {
-        let network = reports.network();
-        let mut next = self.enter_epoch(network)?;
-        next.check_recovered()?;
-        if next.lock.as_ref().map(PreparedAmendment::draft_id) != Some(id) {
-            return Err(AgreementError::NotLocked);
-        }
-        if reports.count_answers(|status| status.has_open_lock(id)) < network.thresholds().quorum()
-        {
-            return Err(AgreementError::UnconfirmedLock);
-        }
-        next.phase = AgreementPhase::Decided;
-        Ok(next)
-    }
-
-    /// A3, on the result of [`Self::handle_prepare_certificate`] for `prepared`. The error is
-    /// `UnconfirmedLock` if only [`Self::decide_amendment`] is missing.
+    /// A3, on the result of [`Self::handle_prepare_certificate`] for `prepared`. The vote may leave
+    /// only once a quorum has reported that lock as open (A7).
     pub fn sign_commit(
         &self,
         vote_key: &BlsSecretKey,
@@ -232,58 +226,98 @@ impl AgreementState {
                 validator_time: now,
             }
         })?;
-        if state.phase != AgreementPhase::Decided {
-            return Err(AgreementError::UnconfirmedLock);
-        }
         Ok(
             VoteMessage::new(network, &prepared.create_commit_statement(), timestamp)
                 .sign(vote_key),
         )
     }
 
-    /// A5, on the operator's command: closes every attempt that a correct validator has approved.
+    /// A7. Only clocks choose a higher attempt than the next one, so that a liar cannot exhaust them.
+    /// The lower limit makes a recovery close the approvals of release 0.3.0, which reserved nothing.
+    pub fn check_reservation(
+        &self,
+        network: &Network,
+        attempt: Timestamp,
+        now: Timestamp,
+    ) -> Result<(), AgreementError> {
+        let next_attempt = self.enter_epoch(network)?.compute_closing_attempt(now);
+        let window = check_vote_window(network.parameters(), attempt, now);
+        if window.is_ok() || (now..=next_attempt).contains(&attempt) {
+            return Ok(());
+        }
+        let delay = attempt.duration_since(now + network.parameters().clock_allowance);
+        Err(match delay.is_zero() {
+            true => AgreementError::OutsideVoteWindow {
+                validator_time: now,
+            },
+            false => AgreementError::FutureAttempt { delay },
+        })
+    }
+
+    /// A7, at any peer's request.
+    pub fn sign_reservation(
+        &self,
+        vote_key: &BlsSecretKey,
+        network: &Network,
+        attempt: Timestamp,
+        now: Timestamp,
+    ) -> Result<Vote, AgreementError> {
+        self.check_reservation(network, attempt, now)?;
+        Ok(VoteMessage::new(network, &ReservationStatement, attempt).sign(vote_key))
+    }
+
+    /// A6 and A7, for a reservation from any source: keeps the higher of it and the own one.
+    pub fn store_reservation(
+        &self,
+        network: &Network,
+        reservation: &Verified<Reservation>,
+    ) -> Result<Self, AgreementError> {
+        let mut next = self.enter_epoch(network)?;
+        next.check_epoch(reservation.epoch)?;
+        if reservation.timestamp > next.get_reserved_attempt() {
+            next.reservation = Some(Reservation::clone(reservation));
+        }
+        Ok(next)
+    }
+
+    /// Zero without a reservation.
+    pub fn get_reserved_attempt(&self) -> Timestamp {
+        (self.reservation.as_ref())
+            .map_or(Timestamp::default(), |reservation| reservation.timestamp)
+    }
+
+    /// What a withdrawal reserves. With a quorum's highest reservation, it is above every approved attempt.
+    pub fn compute_closing_attempt(&self, now: Timestamp) -> Timestamp {
+        now.max(self.get_reserved_attempt() + ATTEMPT_STEP)
+    }
+
+    /// A5, once a quorum has stored a reservation of `closing_attempt`, so that a draft can exceed it.
     pub fn withdraw_attempts(
         &self,
-        reports: &EpochAnswers<SeatReport>,
-        now: Timestamp,
+        network: &Network,
+        closing_attempt: Timestamp,
     ) -> Result<Self, AgreementError> {
-        let mut next = self.enter_epoch(reports.network())?;
-        check_clock(reports)?;
-        let closing_attempt = compute_closing_attempt(reports.network(), now);
+        let mut next = self.enter_epoch(network)?;
         next.current_attempt = next.current_attempt.max(closing_attempt);
         Ok(next)
     }
 
-    /// Precedes A2, A5 and A6. Lowers a `current_attempt` of an earlier epoch that no correct clocks
-    /// can have produced. The validator has signed in the latest epoch only what it has forgotten, and
-    /// so only before its process started, `uptime` ago. Those attempts stay closed.
-    pub fn discard_clock_error(
-        &self,
-        reports: &EpochAnswers<SeatReport>,
-        now: Timestamp,
-        uptime: Duration,
-    ) -> Result<Self, AgreementError> {
-        let network = reports.network();
+    /// A6, at the end of the full pass, whose highest reservation bounds every forgotten approval.
+    pub fn end_full_pass(&self, network: &Network) -> Result<Self, AgreementError> {
         let mut next = self.enter_epoch(network)?;
-        if self.epoch < next.epoch && self.current_attempt > compute_closing_attempt(network, now) {
-            check_clock(reports)?;
-            next.current_attempt = compute_closing_attempt(network, now - uptime);
-        }
+        next.current_attempt = next.current_attempt.max(next.get_reserved_attempt());
+        next.is_recovering = true;
         Ok(next)
     }
 
-    /// A6, once the full pass has ended. `locks` are those in its answers.
-    pub fn finish_recovery<'a>(
+    /// A6: the withdrawal that follows [`Self::end_full_pass`].
+    pub fn finish_recovery(
         &self,
-        locks: impl IntoIterator<Item = &'a Verified<PreparedAmendment>>,
-        reports: &EpochAnswers<SeatReport>,
-        now: Timestamp,
+        network: &Network,
+        closing_attempt: Timestamp,
     ) -> Result<Self, AgreementError> {
-        let mut next = self.withdraw_attempts(reports, now)?;
-        for lock in locks {
-            next = next.restore_lock(reports.network(), lock)?;
-        }
-        next.phase = AgreementPhase::Open;
+        let mut next = self.withdraw_attempts(network, closing_attempt)?;
+        next.is_recovering = false;
         Ok(next)
     }
 
@@ -294,10 +328,8 @@ impl AgreementState {
         lock: &Verified<PreparedAmendment>,
     ) -> Result<Self, AgreementError> {
         let mut next = self.enter_epoch(network)?;
-        next.check_epoch(lock)?;
-        if (next.lock.as_ref()).is_none_or(|own| own.attempt() < lock.attempt())
-            && !next.has_decided_against(lock)
-        {
+        next.check_epoch(lock.certificate.epoch)?;
+        if (next.lock.as_ref()).is_none_or(|own| own.attempt() < lock.attempt()) {
             next.current_attempt = next.current_attempt.max(lock.attempt());
             next.lock = Some(PreparedAmendment::clone(lock));
         }
@@ -308,10 +340,11 @@ impl AgreementState {
     pub fn create_status(&self, epoch: Epoch) -> AgreementStatus {
         let current = (self.epoch == epoch).then_some(self);
         AgreementStatus {
-            current_attempt: self.current_attempt,
+            current_attempt: current.map_or(Timestamp::default(), |state| state.current_attempt),
+            reserved_attempt: current.map_or(Timestamp::default(), Self::get_reserved_attempt),
             approval: current.and_then(|state| Some(state.approval.as_ref()?.draft.compute_id())),
             lock: current.and_then(|state| Some(state.lock.as_ref()?.draft_id())),
-            is_recovering: self.phase == AgreementPhase::Recovering,
+            is_recovering: self.is_recovering,
         }
     }
 
@@ -321,14 +354,14 @@ impl AgreementState {
         if actual < expected {
             return Err(AgreementError::WrongEpoch { expected, actual });
         }
-        let mut next = self.clone();
-        if actual > expected {
-            (next.epoch, next.lock, next.approval) = (actual, None, None);
-            if next.phase == AgreementPhase::Decided {
-                next.phase = AgreementPhase::Open;
-            }
-        }
-        Ok(next)
+        Ok(match actual == expected {
+            true => self.clone(),
+            false => Self {
+                epoch: actual,
+                is_recovering: self.is_recovering,
+                ..Self::default()
+            },
+        })
     }
 
     fn has_lock(&self, prepared: &PreparedAmendment) -> bool {
@@ -336,21 +369,15 @@ impl AgreementState {
         (self.lock.as_ref()).is_some_and(|lock| lock.create_commit_statement() == statement)
     }
 
-    fn has_decided_against(&self, prepared: &PreparedAmendment) -> bool {
-        self.phase == AgreementPhase::Decided
-            && self.lock.as_ref().map(PreparedAmendment::amendment_hash)
-                != Some(prepared.amendment_hash())
-    }
-
     fn check_recovered(&self) -> Result<(), AgreementError> {
-        match self.phase == AgreementPhase::Recovering {
+        match self.is_recovering {
             true => Err(AgreementError::Recovering),
             false => Ok(()),
         }
     }
 
-    fn check_epoch(&self, prepared: &PreparedAmendment) -> Result<(), AgreementError> {
-        let (expected, actual) = (self.epoch, prepared.certificate.epoch);
+    fn check_epoch(&self, actual: Epoch) -> Result<(), AgreementError> {
+        let expected = self.epoch;
         match actual == expected {
             true => Ok(()),
             false => Err(AgreementError::WrongEpoch { expected, actual }),
@@ -372,27 +399,6 @@ impl AgreementStatus {
                 lock.attempt < id.attempt && lock.amendment_hash != id.amendment_hash
             }),
         }
-    }
-}
-
-/// Strictly above every attempt that a correct validator has approved until `time`, since the current
-/// attempt can still be committed.
-fn compute_closing_attempt(network: &Network, time: Timestamp) -> Timestamp {
-    time + 2 * network.parameters().clock_allowance + Duration::from_millis(1)
-}
-
-/// `current_attempt` never falls within an epoch, so a clock that is far ahead would exclude the validator.
-fn check_clock(reports: &EpochAnswers<SeatReport>) -> Result<(), AgreementError> {
-    let network = reports.network();
-    let allowance = network.parameters().clock_allowance;
-    let agreeing_count = reports.count_answers(|report| report.clock_difference <= allowance);
-    let quorum = network.thresholds().quorum();
-    match agreeing_count >= quorum {
-        true => Ok(()),
-        false => Err(AgreementError::UnconfirmedClock {
-            agreeing_count,
-            quorum,
-        }),
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Draft {
     pub amendment: Amendment,
-    /// The time at which the draft was made. A retry has a later one.
+    /// The time at which the draft was made, or just above the attempts before it. A retry has a later one.
     pub attempt: Timestamp,
 }
 

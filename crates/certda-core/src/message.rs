@@ -6,8 +6,8 @@ use crate::{
     BlobHeader, BlobId, BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateClaim,
     CertificateCopy, CertificateKey, CertifiedAmendment, Codec, Completion, Delegation, Draft,
     DraftId, Ed25519PublicKey, Epoch, Fragment, HeadChanges, HeadQuery, Intent, Intents, Mark,
-    PreparedAmendment, Proposal, Refusal, RoundPromise, SignatureHint, StateHeader, Subject,
-    Timestamp, ValidatorStatus, Vote, WriterRound,
+    PreparedAmendment, Proposal, Refusal, Reservation, RoundPromise, SignatureHint, StateHeader,
+    Subject, Timestamp, ValidatorStatus, Vote, WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -193,8 +193,8 @@ pub enum Request {
     GetApproval(DraftId),
     /// `AmendmentLock`. Needs no authentication, and is refused like `CatchUp`.
     GetAmendmentLock,
-    /// `Vote`, at `timestamp`, once `prepared` is the validator's synced lock and a quorum has reported a
-    /// lock on its amendment. `Done` if only those reports are missing. Needs a validator's authentication.
+    /// `Vote`, at `timestamp`, once `prepared` is the validator's synced lock and a quorum has reported
+    /// it. `Done` if only those reports are missing. Needs a validator's authentication.
     Commit {
         prepared: Box<PreparedAmendment>,
         timestamp: Timestamp,
@@ -213,6 +213,13 @@ pub enum Request {
     /// `ProbeData` with `byte_count` zeros, and at most [`FRAGMENT_LIST_BYTES`]. A validator measures its
     /// own link with it. Needs a validator's authentication.
     GetProbeData { byte_count: u32 },
+    /// `Vote` for a reservation of `attempt`, once `previous` is synced. Needs a validator's authentication.
+    SignReservation {
+        attempt: Timestamp,
+        previous: Option<Reservation>,
+    },
+    /// `Reservation`, once this one or a higher one is synced. Needs a validator's authentication.
+    ExchangeReservation(Option<Reservation>),
 }
 
 impl Request {
@@ -273,6 +280,7 @@ pub enum Response {
         upgraded_at: Timestamp,
         /// That of the lock which `GetAmendmentLock` returns.
         lock_attempt: Option<Timestamp>,
+        reservation: Option<Reservation>,
         /// The apps of `page` for which this answer does not count (H6).
         suspended_app_ids: List<AppId>,
     },
@@ -291,6 +299,10 @@ pub enum Response {
         )]
         Bytes,
     ),
+    Reservation {
+        boot_id: BootId,
+        reservation: Option<Reservation>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

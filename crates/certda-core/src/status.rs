@@ -100,6 +100,9 @@ impl ValidatorStatus {
 pub struct AgreementStatus {
     /// It approves only a draft with a later attempt.
     pub current_attempt: Timestamp,
+    /// That of its highest reservation. The next attempt can be approved whatever the clocks show.
+    #[serde(default)]
+    pub reserved_attempt: Timestamp,
     /// The draft that its operator has approved last.
     pub approval: Option<DraftId>,
     /// A draft that a quorum has approved. It approves no other amendment.

@@ -161,16 +161,6 @@ impl Validator {
             .nth_back(self.network.thresholds().max_faulty())
     }
 
-    /// The difference between the own clock and that of each reachable peer.
-    pub(crate) fn list_clock_differences(&self) -> Vec<(ValidatorIndex, Duration)> {
-        let own_time = self.environment.now();
-        let compute_difference =
-            |time: Timestamp| Duration::from_millis(time.0.abs_diff(own_time.0));
-        (self.health.clock.samples.lock().iter())
-            .map(|(peer, sample)| (*peer, compute_difference(sample.clock.extrapolate_time())))
-            .collect()
-    }
-
     pub(crate) fn assess_clock(&self) -> ClockAssessment {
         let (network, own_time) = (&self.network, self.environment.now());
         let times = self.list_times(own_time);

@@ -127,8 +127,9 @@ impl Validator {
                 upgraded_at,
                 suspended_app_ids,
                 lock_attempt,
+                reservation,
             } => {
-                (self.merge_amendment_lock(peer, page.boot_id, lock_attempt)).await?;
+                (self.merge_agreement(peer, page.boot_id, lock_attempt, reservation)).await?;
                 self.upgrade_time.record_report(peer, upgraded_at);
                 for ((_, state), intents) in page.apps.0.iter_mut().zip(intents.0) {
                     state.intents = intents;

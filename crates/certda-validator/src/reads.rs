@@ -195,6 +195,7 @@ impl Validator {
                 suspended_app_ids: List(suspended_app_ids),
                 upgraded_at: self.upgrade_time.get_timestamp(),
                 lock_attempt: self.get_lock_attempt(),
+                reservation: self.get_reservation(),
             },
             false => Response::Apps(page),
         }

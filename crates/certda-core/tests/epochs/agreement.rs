@@ -10,7 +10,6 @@ const ALLOWANCE: Duration = Duration::from_secs(5);
 const MILLISECOND: Duration = Duration::from_millis(1);
 const READY: SeatReport = SeatReport {
     is_ready: true,
-    clock_difference: ALLOWANCE,
     has_new_keys: false,
 };
 const NOT_READY: SeatReport = SeatReport {
@@ -39,12 +38,7 @@ fn approve_with_reports(
     reports: &[SeatReport],
 ) -> Result<AgreementState, AgreementError> {
     let reports = collect_answers(network, reports.iter().copied());
-    state.approve_draft(
-        &create_validator_keys(6).vote_key,
-        draft.clone(),
-        &reports,
-        NOW,
-    )
+    state.approve_draft(&create_validator_keys(6).vote_key, draft.clone(), &reports)
 }
 
 fn approve_draft(
@@ -55,13 +49,9 @@ fn approve_draft(
     approve_with_reports(state, network, draft, &[READY; 7])
 }
 
-/// A quorum reports the lock of `state`.
-fn decide_amendment(state: &AgreementState, network: &Arc<Network>) -> AgreementState {
-    let status = state.create_status(network.epoch());
-    let reports = collect_answers(network, [status; 5]);
-    state
-        .decide_amendment(status.lock.unwrap(), &reports)
-        .unwrap()
+fn reserve_attempt(network: &Arc<Network>, attempt: Timestamp) -> AgreementState {
+    let reservation = certify_statement(network, ReservationStatement, attempt);
+    (AgreementState::default().store_reservation(network, &reservation)).unwrap()
 }
 
 fn sign_commit(
@@ -92,7 +82,7 @@ fn the_signatures_of_a_quorum_certify_two_amendments_in_turn() {
         let mut approvals = draft.create_aggregator(network.clone());
         for ((state, keys), seat) in states.iter_mut().zip(&keys).zip(0..) {
             *state = state
-                .approve_draft(&keys.vote_key, draft.clone(), &reports, now)
+                .approve_draft(&keys.vote_key, draft.clone(), &reports)
                 .unwrap();
             approvals.add_vote(ValidatorIndex(seat), &state.approval.as_ref().unwrap().vote);
         }
@@ -107,7 +97,7 @@ fn the_signatures_of_a_quorum_certify_two_amendments_in_turn() {
             let locked = state
                 .handle_prepare_certificate(&network, &prepared)
                 .unwrap();
-            *state = decode(&encode(&decide_amendment(&locked, &network))).unwrap();
+            *state = decode(&encode(&locked)).unwrap();
             let vote = state.sign_commit(&keys.vote_key, &network, &prepared, now, now);
             commits.add_vote(ValidatorIndex(seat), &vote.unwrap());
         }
@@ -138,11 +128,6 @@ fn an_approval_can_be_repeated_and_needs_a_valid_draft_with_an_open_attempt() {
     assert_refused!(
         approve_draft(&state, &network, &rival),
         AgreementError::ClosedAttempt { .. }
-    );
-    let early = create_draft(&network, &[], draft.attempt + MILLISECOND);
-    assert_refused!(
-        approve_draft(&initial, &network, &early),
-        AgreementError::FutureAttempt { .. }
     );
     let invalid = create_draft(&network, &[(0, 0)], NOW);
     assert_refused!(
@@ -253,7 +238,7 @@ fn a_repeated_approval_is_refused_once_its_attempt_is_closed() {
     let network = create_first_network();
     let draft = create_draft(&network, &[], NOW);
     let state = (approve_draft(&AgreementState::default(), &network, &draft).unwrap())
-        .finish_recovery([], &collect_answers(&network, [READY; 7]), NOW)
+        .finish_recovery(&network, NOW + MILLISECOND)
         .unwrap();
     assert_refused!(
         approve_draft(&state, &network, &draft),
@@ -262,70 +247,84 @@ fn a_repeated_approval_is_refused_once_its_attempt_is_closed() {
 }
 
 #[test]
-fn only_a_later_epoch_discards_the_attempt_of_a_clock_error() {
+fn a_later_epoch_discards_the_attempts_and_the_reservation_of_the_last() {
     let [first, second, ..] = create_networks();
-    let [first_reports, second_reports] =
-        [&first, &second].map(|network| collect_answers(network, [READY; 7]));
-    let withdraw = |time| AgreementState::default().withdraw_attempts(&first_reports, time);
-    let (correct, ahead) = (withdraw(NOW).unwrap(), withdraw(NOW + DAY).unwrap());
-    let discard = |state: &AgreementState, reports| {
-        let result = state.discard_clock_error(reports, NOW, DAY);
-        result.map(|state| state.current_attempt)
-    };
-    assert_eq!(
-        discard(&correct, &second_reports).unwrap(),
-        correct.current_attempt
-    );
-    assert_eq!(
-        discard(&ahead, &first_reports).unwrap(),
-        ahead.current_attempt
-    );
-    // What it may have signed before its start stays closed.
-    let at_start = withdraw(NOW - DAY).unwrap();
-    assert_eq!(
-        discard(&ahead, &second_reports).unwrap(),
-        at_start.current_attempt
-    );
+    let state = (reserve_attempt(&first, NOW + DAY).withdraw_attempts(&first, NOW + DAY)).unwrap();
+    let draft = create_draft(&first, &[], NOW);
     assert_refused!(
-        discard(&ahead, &collect_answers(&second, [READY; 4])),
-        AgreementError::UnconfirmedClock { .. }
+        approve_draft(&state, &first, &draft),
+        AgreementError::ClosedAttempt { .. }
+    );
+    assert_eq!(
+        state.create_status(second.epoch()),
+        AgreementStatus::default()
+    );
+    let next = approve_draft(&state, &second, &create_draft(&second, &[], NOW)).unwrap();
+    assert_eq!(next.reservation, None);
+    // The keys of an earlier epoch may have leaked.
+    let reservation = certify_statement(&first, ReservationStatement, Timestamp(u64::MAX));
+    assert_refused!(
+        next.store_reservation(&second, &reservation),
+        AgreementError::WrongEpoch { .. }
     );
 }
 
 #[test]
-fn the_own_clock_raises_current_attempt_only_if_a_quorum_agrees_with_it() {
-    let (network, state) = (create_first_network(), AgreementState::default());
-    let skewed = SeatReport {
-        clock_difference: ALLOWANCE + MILLISECOND,
-        ..READY
-    };
-    let reports = [READY, READY, READY, READY, skewed, skewed, skewed];
-    let draft = create_draft(&network, &[], NOW);
-    let answers = collect_answers(&network, reports);
-    for result in [
-        approve_with_reports(&state, &network, &draft, &reports),
-        state.withdraw_attempts(&answers, NOW),
-        state.finish_recovery([], &answers, NOW),
-    ] {
+fn an_attempt_is_reserved_in_the_vote_window_or_up_to_one_above_the_reservation() {
+    let network = create_first_network();
+    let key = create_validator_keys(6).vote_key;
+    let sign =
+        |state: &AgreementState, attempt| state.sign_reservation(&key, &network, attempt, NOW);
+    let (initial, ahead) = (
+        AgreementState::default(),
+        reserve_attempt(&network, NOW + DAY),
+    );
+    sign(&initial, NOW + ALLOWANCE).unwrap();
+    sign(&ahead, NOW + DAY + MILLISECOND).unwrap();
+    assert_refused!(
+        sign(&initial, NOW + ALLOWANCE + MILLISECOND),
+        AgreementError::FutureAttempt { delay } if *delay == MILLISECOND
+    );
+    assert_refused!(
+        sign(&ahead, NOW + DAY + 2 * MILLISECOND),
+        AgreementError::FutureAttempt { .. }
+    );
+    for state in [initial, ahead] {
+        let attempt = NOW - network.parameters().vote_window - MILLISECOND;
         assert_refused!(
-            result,
-            AgreementError::UnconfirmedClock {
-                agreeing_count: 4,
-                quorum: 5
-            }
+            sign(&state, attempt),
+            AgreementError::OutsideVoteWindow { .. }
         );
     }
+}
+
+/// Release 0.3.0 has closed the attempts of a clock error without a reservation.
+#[test]
+#[should_panic(expected = "known issue: the next attempt waits for the clock")]
+fn known_issue_a_clock_error_under_release_0_3_0_blocks_no_amendment() {
+    let state = AgreementState {
+        current_attempt: NOW + DAY,
+        ..AgreementState::default()
+    };
+    let result = state.check_reservation(&create_first_network(), NOW + DAY + MILLISECOND, NOW);
+    assert!(
+        result.is_ok(),
+        "known issue: the next attempt waits for the clock"
+    );
 }
 
 #[test]
 fn a_withdrawal_closes_the_latest_attempt_that_a_peer_can_have_approved() {
     let network = create_first_network();
-    let reports = collect_answers(&network, [READY; 5]);
-    let state = AgreementState::default()
-        .withdraw_attempts(&reports, NOW)
-        .unwrap();
-    assert_eq!(state.withdraw_attempts(&reports, NOW - DAY).unwrap(), state);
-    let prepared = prepare_draft(&network, &create_draft(&network, &[], NOW + 2 * ALLOWANCE));
+    let reserved = reserve_attempt(&network, NOW + DAY);
+    assert_eq!(
+        reserved.compute_closing_attempt(NOW + 2 * DAY),
+        NOW + 2 * DAY
+    );
+    let state =
+        (reserved.withdraw_attempts(&network, reserved.compute_closing_attempt(NOW))).unwrap();
+    assert_eq!(state.withdraw_attempts(&network, NOW).unwrap(), state);
+    let prepared = prepare_draft(&network, &create_draft(&network, &[], NOW + DAY));
     assert_eq!(
         state
             .handle_prepare_certificate(&network, &prepared)
@@ -349,11 +348,6 @@ fn a_commit_needs_the_lock_and_a_timestamp_in_the_vote_window() {
     let state = initial
         .handle_prepare_certificate(&network, &prepared)
         .unwrap();
-    assert_refused!(
-        sign_commit(&state, &network, &prepared, NOW),
-        AgreementError::UnconfirmedLock
-    );
-    let state = decide_amendment(&state, &network);
     sign_commit(&state, &network, &prepared, NOW).unwrap();
     for timestamp in [
         NOW - network.parameters().vote_window - MILLISECOND,
@@ -367,61 +361,33 @@ fn a_commit_needs_the_lock_and_a_timestamp_in_the_vote_window() {
 }
 
 #[test]
-fn a_decision_needs_a_quorum_of_open_locks_and_lasts_for_its_epoch() {
-    let [first, second, ..] = create_networks();
-    let prepare = |changes, attempt| prepare_draft(&first, &create_draft(&first, changes, attempt));
-    let (prepared, retry) = (prepare(&[], NOW), prepare(&[], NOW + DAY));
-    let rival = prepare(&[(0, 10)], NOW + 2 * DAY);
-    let locked = (AgreementState::default().handle_prepare_certificate(&first, &prepared)).unwrap();
-    let open = locked.create_status(first.epoch());
-    let closed = AgreementStatus {
-        current_attempt: NOW + MILLISECOND,
-        ..open
-    };
-    let recovering = AgreementStatus {
-        is_recovering: true,
-        ..open
-    };
-    let unlocked = AgreementStatus { lock: None, ..open };
-    let reports = collect_answers(
-        &first,
-        [open, open, open, open, closed, recovering, unlocked],
-    );
-    assert_refused!(
-        locked.decide_amendment(prepared.draft_id(), &reports),
-        AgreementError::UnconfirmedLock
-    );
-
-    let decided = decide_amendment(&locked, &first);
-    assert_eq!(
-        decided.handle_prepare_certificate(&first, &rival).unwrap(),
-        decided
-    );
-    assert_eq!(decided.restore_lock(&first, &rival).unwrap(), decided);
-    let retried = decided.handle_prepare_certificate(&first, &retry).unwrap();
-    sign_commit(&retried, &first, &retry, NOW).unwrap();
-    assert_eq!(
-        decided.enter_epoch(&second).unwrap().phase,
-        AgreementPhase::Open
-    );
-}
-
-#[test]
-fn a_phase_decodes_from_the_flag_that_release_0_3_0_stored() {
-    for (is_recovering, expected) in [
-        (false, AgreementPhase::Open),
-        (true, AgreementPhase::Recovering),
-    ] {
-        let fields = (
+fn a_state_decodes_as_release_0_3_0_stored_it_and_with_a_reservation() {
+    let encode_fields = |flags: u8| {
+        encode(&(
             Epoch(1),
             NOW,
             None::<PreparedAmendment>,
             None::<Approval>,
+            flags,
+        ))
+    };
+    let reserved = reserve_attempt(&create_first_network(), NOW);
+    for is_recovering in [false, true] {
+        let mut expected = AgreementState {
+            epoch: Epoch(1),
+            current_attempt: NOW,
             is_recovering,
+            ..AgreementState::default()
+        };
+        let bytes = encode_fields(is_recovering.into());
+        assert_eq!(decode::<AgreementState>(&bytes).unwrap(), expected);
+        expected.reservation = reserved.reservation.clone();
+        assert_eq!(
+            decode::<AgreementState>(&encode(&expected)).unwrap(),
+            expected
         );
-        let state: AgreementState = decode(&encode(&fields)).unwrap();
-        assert_eq!((state.current_attempt, state.phase), (NOW, expected));
     }
+    assert!(decode::<AgreementState>(&encode_fields(4)).is_err());
 }
 
 #[test]
@@ -434,7 +400,7 @@ fn a_recovering_validator_signs_nothing_in_any_epoch() {
         .handle_prepare_certificate(&first, &prepared)
         .unwrap();
     let state = AgreementState {
-        phase: AgreementPhase::Recovering,
+        is_recovering: true,
         ..locked
     };
     assert_refused!(
@@ -453,32 +419,13 @@ fn a_recovering_validator_signs_nothing_in_any_epoch() {
 }
 
 #[test]
-fn a_recovery_closes_the_attempts_of_a_forgotten_epoch() {
-    let [first, second, ..] = create_networks();
-    let wiped = AgreementState {
-        phase: AgreementPhase::Recovering,
-        ..AgreementState::default()
-    };
-    let state = wiped
-        .finish_recovery([], &collect_answers(&first, [READY; 7]), NOW)
-        .unwrap();
-    let draft = create_draft(&second, &[], NOW - DAY);
-    assert_refused!(
-        approve_draft(&state, &second, &draft),
-        AgreementError::ClosedAttempt { .. }
-    );
-}
-
-#[test]
-fn the_refusal_of_the_first_attempt_after_a_recovery_names_its_delay_and_cause() {
+fn a_recovery_closes_the_reserved_attempts_whatever_its_clock_shows() {
     let network = create_first_network();
-    let state = AgreementState::default()
-        .finish_recovery([], &collect_answers(&network, [READY; 7]), NOW)
-        .unwrap();
-    let draft = create_draft(&network, &[], state.current_attempt + MILLISECOND);
-    let message = (approve_draft(&state, &network, &draft).unwrap_err()).to_string();
-    assert!(message.contains("can be approved in 5002 ms"), "{message}");
-    assert!(message.contains("recovery"), "{message}");
+    let state = (reserve_attempt(&network, NOW + DAY).end_full_pass(&network)).unwrap();
+    let state = state.finish_recovery(&network, NOW).unwrap();
+    let approve = |attempt| approve_draft(&state, &network, &create_draft(&network, &[], attempt));
+    assert_refused!(approve(NOW + DAY), AgreementError::ClosedAttempt { .. });
+    approve(NOW + DAY + MILLISECOND).unwrap();
 }
 
 #[test]
@@ -497,9 +444,8 @@ fn a_new_epoch_clears_the_lock_and_refuses_the_inputs_of_the_last() {
         state.handle_prepare_certificate(&second, &prepared),
         AgreementError::WrongEpoch { .. }
     );
-    let reports = collect_answers(&second, [READY; 7]);
     assert_refused!(
-        state.finish_recovery([&prepared], &reports, NOW),
+        state.restore_lock(&second, &prepared),
         AgreementError::WrongEpoch { .. }
     );
     assert_refused!(

@@ -226,11 +226,23 @@ pub fn create_status() -> ValidatorStatus {
         suspended_app_count: 3,
         deletion_time: Timestamp(1_700_000_000_000),
         agreement: AgreementStatus {
+            reserved_attempt: LATER_TIMESTAMP,
             current_attempt: LATER_TIMESTAMP,
             approval: Some(create_prepared_amendment().draft_id()),
             lock: Some(create_prepared_amendment().draft_id()),
             is_recovering: false,
         },
+    }
+}
+
+pub fn create_reservation() -> Reservation {
+    let certificate = create_amendment().certificate;
+    Certificate {
+        subject: ReservationStatement,
+        timestamp: TIMESTAMP,
+        epoch: certificate.epoch,
+        signers: certificate.signers,
+        signature: certificate.signature,
     }
 }
 

@@ -198,6 +198,11 @@ pub fn list_requests() -> Vec<Request> {
         }),
         Request::ConfirmNextKey(Ed25519PublicKey([0xe7; 32])),
         Request::GetProbeData { byte_count: 3 },
+        Request::SignReservation {
+            attempt: LATER_TIMESTAMP,
+            previous: Some(create_reservation()),
+        },
+        Request::ExchangeReservation(Some(create_reservation())),
     ]
 }
 
@@ -276,6 +281,7 @@ pub fn list_responses() -> Vec<Response> {
             intents: List(vec![create_intents()]),
             upgraded_at: TIMESTAMP,
             lock_attempt: Some(LATER_TIMESTAMP),
+            reservation: Some(create_reservation()),
             suspended_app_ids: List(vec![APP_ID]),
         },
         Response::AppSummaries(AppSummariesPage {
@@ -314,6 +320,10 @@ pub fn list_responses() -> Vec<Response> {
             }]),
         })),
         Response::ProbeData(vec![0; 3].into()),
+        Response::Reservation {
+            boot_id: BOOT_ID,
+            reservation: Some(create_reservation()),
+        },
     ]
 }
 

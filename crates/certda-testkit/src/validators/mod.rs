@@ -226,6 +226,7 @@ pub(crate) fn omit_intents(page: AppsPage) -> Response {
         intents,
         upgraded_at,
         lock_attempt: None,
+        reservation: None,
         suspended_app_ids: List(Vec::new()),
     }
 }

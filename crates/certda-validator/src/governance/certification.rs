@@ -5,8 +5,8 @@
 
 use crate::validator::Validator;
 use certda_core::{
-    AgreementPhase, AgreementState, Certificate, CertifiedAmendment, Draft, DraftId,
-    PreparedAmendment, Refusal, Request, Response, Statement, VoteAggregator,
+    AgreementState, Certificate, CertifiedAmendment, Draft, DraftId, PreparedAmendment, Refusal,
+    Request, Response, Statement, VoteAggregator,
 };
 use certda_net::JobClass;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -47,7 +47,7 @@ impl Validator {
         state: &AgreementState,
         previous_lock: &mut Option<DraftId>,
     ) -> Result<bool, Refusal> {
-        if state.phase == AgreementPhase::Recovering {
+        if state.is_recovering {
             return self.finish_agreement_recovery().await.map(|()| true);
         }
         let status = state.create_status(self.network.epoch());
@@ -97,7 +97,7 @@ impl Validator {
     }
 
     /// Sends `request` to every seat, this one included, and returns at a quorum of valid votes.
-    async fn collect_signatures<S: Statement + Send + 'static>(
+    pub(super) async fn collect_signatures<S: Statement + Send + 'static>(
         &self,
         mut aggregator: VoteAggregator<S>,
         request: &Request,

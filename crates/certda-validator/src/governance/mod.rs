@@ -1,27 +1,29 @@
 //! This validator's part in choosing the next amendment (A1 to A7 and H7 of journal/epochs.md).
 //!
 //! The rules are those of [`AgreementState`]. `requests` applies them for the operator and the peers,
-//! `certification` collects the two rounds of signatures, `decision` precedes each commit, and `recovery`
-//! follows a loss of locks.
+//! `certification` collects the two rounds of signatures, `reservation` precedes each approval and
+//! `decision` each commit, and `recovery` follows a loss of locks.
 
 mod certification;
 mod decision;
 mod metrics;
 mod recovery;
 mod requests;
+mod reservation;
+mod stable_quorum;
 
 use crate::validator::Validator;
 use certda_core::{
-    AgreementError, AgreementState, AgreementStatus, EpochAnswers, PreparedAmendment, Record,
-    Refusal, Request, Response, SeatChange, SeatReport, Timestamp, ValidatorIndex, ValidatorStatus,
+    AgreementError, AgreementState, AgreementStatus, DraftId, EpochAnswers, PreparedAmendment,
+    Record, Refusal, Request, Response, SeatChange, SeatReport, ValidatorIndex, ValidatorStatus,
     Verified,
 };
 use certda_net::JobClass;
 use futures::future::join_all;
+use reservation::ReservationLimits;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Mutex, watch};
-use tokio::time::Instant;
 
 /// A seat that takes longer for its status counts as unavailable.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -31,9 +33,9 @@ pub(crate) struct Governance {
     state: watch::Sender<Arc<AgreementState>>,
     /// That of the last record appended. It is locked while a rule is applied and synced.
     revision: Mutex<u64>,
-    /// Held while the seats are polled for their locks, so that requests cannot multiply those polls.
-    lock_poll: Mutex<()>,
-    started_at: Instant,
+    /// The last lock that a quorum has reported. It is held during a poll, so that requests cannot multiply those.
+    confirmed_lock: Mutex<Option<DraftId>>,
+    reservation_limits: parking_lot::Mutex<ReservationLimits>,
 }
 
 impl Governance {
@@ -41,27 +43,14 @@ impl Governance {
         Self {
             state: watch::Sender::new(Arc::new(state)),
             revision: Mutex::new(revision),
-            lock_poll: Mutex::new(()),
-            started_at: Instant::now(),
+            confirmed_lock: Mutex::default(),
+            reservation_limits: parking_lot::Mutex::default(),
         }
     }
 
     fn get_state(&self) -> Arc<AgreementState> {
         self.state.borrow().clone()
     }
-}
-
-fn insert_reports<T>(
-    mut reports: EpochAnswers<T>,
-    answers: impl Iterator<Item = (ValidatorIndex, T)>,
-) -> Result<EpochAnswers<T>, Refusal> {
-    for (seat, report) in answers {
-        (reports.insert_answer(seat, report)).map_err(|error| Refusal::Agreement {
-            cause: error.to_string(),
-            is_temporary: true,
-        })?;
-    }
-    Ok(reports)
 }
 
 impl Validator {
@@ -96,30 +85,6 @@ impl Validator {
         Ok(next)
     }
 
-    /// [`Self::update_agreement`] for a `rule` that reads the clock, which `reports` must confirm.
-    async fn update_agreement_with_clock(
-        &self,
-        reports: EpochAnswers<SeatReport>,
-        rule: impl FnOnce(
-            &AgreementState,
-            &EpochAnswers<SeatReport>,
-            Timestamp,
-        ) -> Result<AgreementState, AgreementError>
-        + Send
-        + 'static,
-    ) -> Result<(), Refusal> {
-        let (environment, started_at) = (self.environment.clone(), self.governance.started_at);
-        let apply_rule = move |state: &AgreementState| {
-            let (uptime, now) = (started_at.elapsed(), environment.now());
-            rule(
-                &state.discard_clock_error(&reports, now, uptime)?,
-                &reports,
-                now,
-            )
-        };
-        self.update_agreement(apply_rule).await.map(drop)
-    }
-
     async fn verify_prepared_amendment(
         &self,
         prepared: PreparedAmendment,
@@ -131,19 +96,14 @@ impl Validator {
         })
     }
 
-    /// The status of `seat`, and the difference of its clock.
-    async fn query_seat_status(&self, seat: ValidatorIndex) -> Option<(ValidatorStatus, Duration)> {
+    async fn query_seat_status(&self, seat: ValidatorIndex) -> Option<ValidatorStatus> {
         if seat == self.index {
-            return Some((self.get_status(), Duration::ZERO));
+            return Some(self.get_status());
         }
-        let sent_at = self.environment.now();
-        let call = self.call_peer_within(REPORT_TIMEOUT, seat, &Request::GetStatus);
-        let Ok(Response::Status(status)) = call.await else {
-            return None;
-        };
-        let difference = (status.time.duration_since(sent_at))
-            .max(self.environment.now().duration_since(status.time));
-        Some((*status, difference))
+        match (self.call_peer_within(REPORT_TIMEOUT, seat, &Request::GetStatus)).await {
+            Ok(Response::Status(status)) => Some(*status),
+            _ => None,
+        }
     }
 
     /// Whether the present validator of the seat of `change` holds the new keys.
@@ -153,17 +113,16 @@ impl Validator {
         matches!(call.await, Ok(Response::Done))
     }
 
-    /// Asks every seat for its readiness and its clock, and those of `changes` for their next keys.
+    /// Asks every seat for its readiness, and those of `changes` for their next keys.
     async fn collect_seat_reports(
         &self,
         changes: &[SeatChange],
     ) -> Result<EpochAnswers<SeatReport>, Refusal> {
-        let reports = EpochAnswers::new(&self.network);
+        let mut reports = EpochAnswers::new(&self.network);
         let query_seat = async |seat| {
-            let (status, clock_difference) = self.query_seat_status(seat).await?;
+            let status = self.query_seat_status(seat).await?;
             let report = SeatReport {
                 is_ready: status.is_ready_and_healthy(),
-                clock_difference,
                 has_new_keys: match changes.iter().find(|change| change.seat == seat) {
                     Some(change) => self.is_rotation(change).await,
                     None => false,
@@ -173,6 +132,12 @@ impl Validator {
         };
         let seats = reports.network().thresholds().validator_indexes();
         let answers = join_all(seats.map(query_seat)).await;
-        insert_reports(reports, answers.into_iter().flatten())
+        for (seat, report) in answers.into_iter().flatten() {
+            (reports.insert_answer(seat, report)).map_err(|error| Refusal::Agreement {
+                cause: error.to_string(),
+                is_temporary: true,
+            })?;
+        }
+        Ok(reports)
     }
 }

@@ -1,24 +1,24 @@
-//! After a loss of locks, the full pass restores the highest lock, and the validator withdraws (A6).
+//! After a loss of locks, the full pass restores the highest lock and reservation, and the validator withdraws (A6).
 
-use super::insert_reports;
 use crate::peers::PeerError;
 use crate::validator::Validator;
-use certda_core::{
-    AgreementPhase, AgreementState, BootId, EpochAnswers, Refusal, Request, Response, SeatReport,
-    Timestamp, ValidatorIndex,
-};
-use std::time::Duration;
+use certda_core::{BootId, Refusal, Request, Reservation, Response, Timestamp, ValidatorIndex};
 
 impl Validator {
     /// Completes the catch-up answer of `peer`, which came from `page_boot_id` and names only the
     /// attempt of its lock, since an amendment is large.
-    pub(crate) async fn merge_amendment_lock(
+    pub(crate) async fn merge_agreement(
         &self,
         peer: ValidatorIndex,
         page_boot_id: BootId,
         lock_attempt: Option<Timestamp>,
+        reservation: Option<Reservation>,
     ) -> Result<(), PeerError> {
-        if self.check_has_locks().is_ok() || lock_attempt <= self.get_lock_attempt() {
+        if self.check_has_locks().is_ok() {
+            return Ok(());
+        }
+        self.merge_reservation(reservation).await?;
+        if lock_attempt <= self.get_lock_attempt() {
             return Ok(());
         }
         let lock = match self.call_peer(peer, &Request::GetAmendmentLock).await? {
@@ -39,33 +39,22 @@ impl Validator {
         lock.map(|lock| lock.attempt())
     }
 
-    /// Precedes the end of a full pass. The withdrawal needs a confirmed clock, which must not delay
+    /// Precedes the end of a full pass. The withdrawal needs a quorum's clocks, which must not delay
     /// the votes, so [`Self::finish_agreement_recovery`] follows in the background.
     pub(crate) async fn require_withdrawal(&self) -> Result<(), Refusal> {
-        let set_flag = |state: &AgreementState| {
-            Ok(AgreementState {
-                phase: AgreementPhase::Recovering,
-                ..state.clone()
-            })
-        };
-        self.update_agreement(set_flag).await.map(drop)
+        let network = self.network.get_latest();
+        (self.update_agreement(move |state| state.end_full_pass(&network)))
+            .await
+            .map(drop)
     }
 
     pub(super) async fn finish_agreement_recovery(&self) -> Result<(), Refusal> {
         let mut statuses = self.catch_up.subscribe();
         drop(statuses.wait_for(|status| !status.has_lost_locks).await);
-        // A withdrawal needs only the clocks, which the monitor has compared during the full pass.
-        let clocks =
-            (self.list_clock_differences().into_iter()).chain([(self.index, Duration::ZERO)]);
-        let create_report = |clock_difference| SeatReport {
-            clock_difference,
-            ..SeatReport::default()
-        };
-        let answers = clocks.map(|(seat, difference)| (seat, create_report(difference)));
-        let reports = insert_reports(EpochAnswers::new(&self.network), answers)?;
-        self.update_agreement_with_clock(reports, |state, reports, now| {
-            state.finish_recovery([], reports, now)
-        })
-        .await
+        let network = self.network.get_latest();
+        let attempt = self.reserve_closing_attempt(&network).await?;
+        (self.update_agreement(move |state| state.finish_recovery(&network, attempt)))
+            .await
+            .map(drop)
     }
 }

@@ -1,8 +1,8 @@
-//! The requests of the operator (A2, A5) and of the peers (A3, A4, A7).
+//! The requests of the operator (A2, A5) and of the peers (A3, A4).
 
 use crate::validator::Validator;
 use certda_core::{
-    AgreementError, AgreementState, Draft, DraftId, Ed25519PublicKey, PreparedAmendment, Refusal,
+    AgreementError, AgreementStatus, Draft, DraftId, Ed25519PublicKey, PreparedAmendment, Refusal,
     Response, Timestamp, ValidatorIndex,
 };
 
@@ -18,7 +18,7 @@ impl Validator {
         }
     }
 
-    /// `AgreementPhase::Recovering` is set only when the full pass ends.
+    /// `AgreementState::is_recovering` is set only when the full pass ends.
     fn check_agreement_intact(&self) -> Result<(), Refusal> {
         Ok((self.check_has_locks()).map_err(|_| AgreementError::Recovering)?)
     }
@@ -60,16 +60,30 @@ impl Validator {
             (self.check_next_key(own_change.map(|change| change.identity_key))).await?;
         }
         let id = draft.compute_id();
+        let (network, status) = (self.network.get_latest(), self.get_agreement_status());
+        // The others' approvals may be a quorum, and then this validator is already committing.
+        let is_done = move |status: AgreementStatus| {
+            status.has_open_lock(id) || status.find_open_approval() == Some(id)
+        };
+        if status.is_recovering {
+            return Err(AgreementError::Recovering.into());
+        }
+        if is_done(status) {
+            return Ok(Response::Done);
+        }
+        self.reserve_attempt(&network, id.attempt).await?;
         let reports = self.collect_seat_reports(changes).await?;
+        if reports.network().epoch() != network.epoch() {
+            let (expected, actual) = (reports.network().epoch(), network.epoch());
+            return Err(AgreementError::WrongEpoch { expected, actual }.into());
+        }
         let keys = self.get_keys();
-        self.update_agreement_with_clock(reports, move |state, reports, now| {
-            let status = state.create_status(reports.network().epoch());
-            if status.has_open_lock(id) {
-                // The others' approvals were a quorum, and this validator is already committing.
-                return Ok(state.clone());
-            }
-            state.approve_draft(&keys.vote_key, draft, reports, now)
-        })
+        self.update_agreement(
+            move |state| match is_done(state.create_status(network.epoch())) {
+                true => Ok(state.clone()),
+                false => state.approve_draft(&keys.vote_key, draft, &reports),
+            },
+        )
         .await?;
         tracing::info!(amendment_hash = %id.amendment_hash, attempt = %id.attempt, "approved a draft");
         Ok(Response::Done)
@@ -80,8 +94,9 @@ impl Validator {
         sender: ValidatorIndex,
     ) -> Result<Response, Refusal> {
         self.check_operator(sender)?;
-        let reports = self.collect_seat_reports(&[]).await?;
-        (self.update_agreement_with_clock(reports, AgreementState::withdraw_attempts)).await?;
+        let network = self.network.get_latest();
+        let attempt = self.reserve_closing_attempt(&network).await?;
+        (self.update_agreement(move |state| state.withdraw_attempts(&network, attempt))).await?;
         tracing::info!("withdrew from every attempt so far");
         Ok(Response::Done)
     }
@@ -116,21 +131,22 @@ impl Validator {
         if (self.get_agreement_status()).is_changed_by(prepared.draft_id()) {
             self.lock_amendment(prepared.clone()).await?;
         }
-        let sign_commit = || {
-            let (network, now) = (self.network.get_latest(), self.environment.now());
-            let (state, vote_key) = (self.governance.get_state(), &self.get_keys().vote_key);
-            state.sign_commit(vote_key, &network, &prepared, timestamp, now)
-        };
-        let mut result = sign_commit();
-        if let Err(AgreementError::UnconfirmedLock) = result {
-            self.confirm_lock().await?;
-            self.check_agreement_intact()?;
-            result = sign_commit();
+        let (id, state) = (prepared.draft_id(), self.governance.get_state());
+        // Without an open lock in `state`, `sign_commit` refuses with the reason.
+        let is_open = state.create_status(self.network.epoch()).has_open_lock(id);
+        if is_open && !self.confirm_lock(id).await {
+            return Ok(Response::Done);
         }
-        match result {
-            Err(AgreementError::UnconfirmedLock) => Ok(Response::Done),
-            result => Ok(Response::Vote(result?)),
-        }
+        self.check_agreement_intact()?;
+        let (network, now) = (self.network.get_latest(), self.environment.now());
+        let vote = state.sign_commit(
+            &self.get_keys().vote_key,
+            &network,
+            &prepared,
+            timestamp,
+            now,
+        )?;
+        Ok(Response::Vote(vote))
     }
 
     /// Applies A3 and A4, so the validator may then have another lock than `prepared`, or none.

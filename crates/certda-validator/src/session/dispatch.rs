@@ -84,6 +84,12 @@ impl ValidatorSession {
                     .approve_draft(self.get_peer().await?, *draft, expects_rotation)
                     .await
             }
+            Request::SignReservation { attempt, previous } => {
+                (validator.sign_reservation(self.get_peer().await?, attempt, previous)).await
+            }
+            Request::ExchangeReservation(reservation) => {
+                (validator.exchange_reservation(self.get_peer().await?, reservation)).await
+            }
             Request::Withdraw => validator.withdraw_attempts(self.get_peer().await?).await,
             Request::Commit {
                 prepared,

@@ -258,6 +258,7 @@ fn report_invented_app(cluster: &Cluster) {
         intents: List(vec![Intents::EMPTY]),
         upgraded_at: Timestamp(0),
         lock_attempt: None,
+        reservation: None,
         suspended_app_ids: List(Vec::new()),
     };
     let others_answer_at = Instant::now() + Duration::from_secs(2);

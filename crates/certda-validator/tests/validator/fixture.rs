@@ -213,6 +213,7 @@ impl Transport for Host {
             intents,
             upgraded_at,
             lock_attempt: None,
+            reservation: None,
             suspended_app_ids: List(Vec::new()),
         }))
         .boxed()

@@ -10,16 +10,17 @@ use tokio::time::sleep;
 
 /// Longer than the validators' longest pause between two tries.
 pub const RETRY_PERIOD: Duration = Duration::from_secs(25);
-/// After this, a draft of the present time is above every withdrawal.
+/// Covers the withdrawal that ends a recovery.
 pub const WITHDRAWAL_PERIOD: Duration = Duration::from_secs(15);
 pub const LIAR: u8 = 3;
 
-/// Drafts with different values of `port` are rivals.
+/// Drafts with different values of `port` are rivals. Like `network amend`, it chooses an open attempt.
 pub async fn create_draft(cluster: &Cluster, port: u16) -> Draft {
     sleep(Duration::from_millis(1)).await;
     let mut amendment = cluster.network.create_amendment().unwrap();
     amendment.addresses[usize::from(LIAR)] = format!("moved:{port}");
-    let attempt = cluster.get_time();
+    let closed = (cluster.nodes.keys()).map(|index| get_agreement(cluster, *index).current_attempt);
+    let attempt = (cluster.get_time()).max(closed.max().unwrap() + Duration::from_millis(1));
     Draft { amendment, attempt }
 }
 
@@ -218,27 +219,106 @@ async fn an_amendment_during_a_clock_error_blocks_no_later_one() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_future_draft_is_refused_although_more_than_f_others_have_approved_it() {
-    let approve =
-        async |cluster: &Cluster, draft: &Draft| approve_draft(cluster, draft, &[0, LIAR]).await;
-    let (cluster, draft) = run_with_clock_error(approve).await;
-    assert_refuses_draft(&cluster, 1, &draft, "the draft can be approved in").await;
+async fn a_draft_of_a_clock_error_can_be_finished_by_a_validator_that_missed_it() {
+    let approve = async |cluster: &Cluster, draft: &Draft| {
+        drop_requests(cluster, |_, receiver, request| {
+            receiver == 1 && *request != Request::GetStatus
+        });
+        approve_draft(cluster, draft, &[0, 2]).await;
+    };
+    let (mut cluster, draft) = run_with_clock_error(approve).await;
+    assert_eq!(get_agreement(&cluster, 1), AgreementStatus::default());
+    cluster.stop_node(LIAR);
+    drop_requests(&cluster, |_, _, _| false);
+    approve_draft(&cluster, &draft, &[1]).await;
+    sleep(RETRY_PERIOD).await;
+    assert_amendment(&cluster, Some(&draft)).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "is closed")]
-async fn known_issue_approvals_during_a_clock_error_block_no_amendment() {
+async fn a_draft_that_is_ahead_of_the_clocks_and_of_the_reservation_is_refused() {
+    let cluster = Cluster::start().await;
+    let mut draft = create_draft(&cluster, 1).await;
+    draft.attempt = Timestamp(u64::MAX);
+    assert_refuses_draft(&cluster, 1, &draft, "the draft can be approved in").await;
+    let request = Request::SignReservation {
+        attempt: draft.attempt,
+        previous: None,
+    };
+    assert_refusal(
+        send_as(&cluster, LIAR, 0, request).await,
+        "can be approved in",
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_approval_and_a_withdrawal_need_a_quorum_that_stores_their_reservation() {
+    let cluster = Cluster::start().await;
+    drop_requests(&cluster, |_, receiver, request| {
+        receiver >= 2 && matches!(request, Request::ExchangeReservation(Some(_)))
+    });
+    let draft = create_draft(&cluster, 1).await;
+    for request in [
+        create_approval(&draft),
+        create_approval(&draft),
+        Request::Withdraw,
+    ] {
+        assert_refusal(send_as(&cluster, 0, 0, request).await, "cannot reserve");
+    }
+    assert_eq!(
+        get_agreement(&cluster, 0).current_attempt,
+        Timestamp::default()
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_liar_gets_a_limited_number_of_reservations_and_forges_none() {
+    let cluster = Cluster::start().await;
+    let mut vote_count = 0;
+    for _ in 0..100 {
+        let (attempt, previous) = (cluster.get_time(), None);
+        let response = send_as(
+            &cluster,
+            LIAR,
+            0,
+            Request::SignReservation { attempt, previous },
+        );
+        vote_count += usize::from(matches!(response.await, Response::Vote(_)));
+    }
+    assert_eq!(vote_count, 32);
+    let mut forged =
+        certify_statement(&cluster.network, ReservationStatement, cluster.get_time()).into_inner();
+    forged.timestamp = Timestamp(u64::MAX);
+    let request = Request::ExchangeReservation(Some(forged.clone()));
+    assert_refusal(
+        send_as(&cluster, LIAR, 0, request).await,
+        "invalid certificate",
+    );
+    cluster.set_script(move |_, receiver, request| {
+        let response = Response::Reservation {
+            boot_id: BootId([0; 16]),
+            reservation: Some(forged.clone()),
+        };
+        (receiver == LIAR && matches!(request, Request::ExchangeReservation(_))).then_some(response)
+    });
+    assert_new_draft_passes(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn approvals_during_a_clock_error_block_no_amendment() {
     let approve =
         async |cluster: &Cluster, draft: &Draft| approve_draft(cluster, draft, &[0, 1]).await;
     assert_new_draft_passes(&run_with_clock_error(approve).await.0).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "is closed")]
-async fn known_issue_withdrawals_during_a_clock_error_block_no_amendment() {
+async fn withdrawals_during_a_clock_error_block_no_amendment() {
     let withdraw = async |cluster: &Cluster, _: &Draft| {
         for index in [0, 1] {
-            send_as(cluster, index, index, Request::Withdraw).await;
+            assert_eq!(
+                send_as(cluster, index, index, Request::Withdraw).await,
+                Response::Done
+            );
         }
     };
     assert_new_draft_passes(&run_with_clock_error(withdraw).await.0).await;

@@ -295,7 +295,7 @@ async fn a_retry_of_a_withheld_lock_is_refused_and_one_of_the_refusers_lock_succ
 }
 
 /// Validator 1 approves a draft while all clocks are ahead, loses its disk, and commits a rival with
-/// validator 2. The liar then reveals the first draft's prepare certificate, whose attempt is higher.
+/// validator 2. The liar hides that certificate, and reveals the first draft's prepare certificate.
 async fn reveal_draft_after_clock_error(has_second_loss: bool) -> (Cluster, Liar) {
     let mut liar = Liar::default();
     let approve = async |cluster: &Cluster, draft: &Draft| {
@@ -309,11 +309,16 @@ async fn reveal_draft_after_clock_error(has_second_loss: bool) -> (Cluster, Liar
     };
     set_responses(&cluster, &liar, false);
     replace_disk(&mut cluster).await;
-    let rival = create_draft(&cluster, 2).await;
+    // The liar prefers an attempt below the first draft's, which validator 1 must have closed.
+    let mut rival = create_draft(&cluster, 2).await;
+    let open_attempt = std::mem::replace(&mut rival.attempt, cluster.get_time());
+    assert!(rival.attempt < liar.prepared[0].attempt());
+    if send_as(&cluster, 1, 1, create_approval(&rival)).await != Response::Done {
+        rival.attempt = open_attempt;
+    }
     approve_draft(&cluster, &rival, &[1, 2]).await;
     liar.collect_approvals(&cluster, &rival).await;
     liar.collect_commits(&cluster, 1, &[1, 2]).await;
-    assert!(liar.prepared[0].attempt() > rival.attempt);
     assert_eq!(liar.certified.len(), 1);
     match has_second_loss {
         true => replace_disk(&mut cluster).await,
@@ -329,40 +334,27 @@ async fn a_forgotten_approval_from_a_clock_error_certifies_no_second_amendment()
     assert_eq!(liar.certified.len(), 1);
 }
 
-/// Validator 0 is locked on the first draft, and validators 1 and 2 have decided on its rival.
+/// Validator 0 is locked on the first draft, and validators 1 and 2 have committed its rival.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: neither amendment passes")]
-async fn known_issue_a_decision_against_a_higher_lock_blocks_no_retry() {
+async fn a_decision_against_a_higher_lock_blocks_no_retry() {
     let (cluster, liar) = reveal_draft_after_clock_error(false).await;
-    set_responses(&cluster, &liar, true);
-    sleep(
-        liar.prepared[0]
-            .attempt()
-            .duration_since(cluster.get_time()),
-    )
-    .await;
-    for prepared in &liar.prepared {
-        for index in CORRECT_INDEXES {
-            send_as(&cluster, index, index, Request::Withdraw).await;
-        }
-        sleep(RETRY_PERIOD).await;
-        let retry = Draft {
-            amendment: prepared.amendment.clone(),
-            attempt: cluster.get_time(),
-        };
-        for index in CORRECT_INDEXES {
-            send_as(&cluster, index, index, create_approval(&retry)).await;
-        }
-        sleep(RETRY_PERIOD).await;
+    for index in CORRECT_INDEXES {
+        assert_eq!(
+            send_as(&cluster, index, index, Request::Withdraw).await,
+            Response::Done
+        );
     }
-    let epoch = cluster.nodes[&0].validator.get_status().epoch;
-    assert_ne!(epoch, Epoch::FIRST, "known issue: neither amendment passes");
+    set_responses(&cluster, &liar, true);
+    sleep(RETRY_PERIOD).await;
+    let retry = create_draft(&cluster, 2).await;
+    assert_eq!(retry.amendment, liar.certified[0].amendment);
+    approve_draft(&cluster, &retry, &CORRECT_INDEXES).await;
+    sleep(RETRY_PERIOD).await;
+    assert_amendment(&cluster, Some(&retry)).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: two amendments are certified")]
-async fn known_issue_two_lost_disks_after_a_clock_error_certify_no_second_amendment() {
+async fn two_lost_disks_after_a_clock_error_certify_no_second_amendment() {
     let (_cluster, liar) = reveal_draft_after_clock_error(true).await;
-    let count = liar.certified.len();
-    assert_eq!(count, 1, "known issue: two amendments are certified");
+    assert_eq!(liar.certified.len(), 1);
 }

@@ -69,11 +69,7 @@ impl Survey {
     ) -> (Vec<ValidatorIndex>, Vec<ValidatorIndex>) {
         let (mut open_seats, mut closed_seats) = (Vec::new(), Vec::new());
         for (seat, status) in self.list_answers() {
-            let current_attempt = status.agreement.current_attempt;
-            // The first approval of an epoch discards the attempt of an earlier clock error.
-            let is_discarded = status.agreement.approval.is_none()
-                && current_attempt > self.compute_max_attempt(status.time);
-            match current_attempt <= attempt || is_discarded {
+            match status.agreement.current_attempt <= attempt {
                 true => open_seats.push(seat),
                 false => closed_seats.push(seat),
             }
@@ -120,12 +116,18 @@ impl Survey {
         }
     }
 
-    /// No correct validator's `current_attempt` is later.
+    /// Validators approve the attempt after this one at once. A correct one has reserved it, unless the clock allows it.
     fn compute_max_attempt(&self, now: Timestamp) -> Timestamp {
-        now + 3 * self.network.parameters().clock_allowance + Duration::from_millis(1)
+        let reports = (self.list_answers()).map(|(_, status)| status.agreement.reserved_attempt);
+        let mut attempts = Vec::from_iter(reports);
+        attempts.sort_unstable();
+        let reserved = attempts
+            .into_iter()
+            .nth_back(self.network.thresholds().max_faulty());
+        (now + self.network.parameters().clock_allowance).max(reserved.unwrap_or_default())
     }
 
-    /// A withdrawal or a recovery closes attempts of the near future, so the attempt may be later than `now`.
+    /// The attempt is later than `now` if validators have closed one while their clocks were ahead.
     pub fn create_draft(&self, amendment: Amendment, now: Timestamp) -> Result<Draft> {
         (self.network.check_amendment(&amendment)).context("the amendment is invalid")?;
         let (step, limit) = (Duration::from_millis(1), self.compute_max_attempt(now));

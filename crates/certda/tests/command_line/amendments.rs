@@ -454,37 +454,70 @@ fn one_address_with_a_rotated_key_suffices_beside_silent_ones() {
     });
 }
 
-/// Locks `seat` on an amendment with `retention_ms`, as a liar can who has seen a quorum's approvals.
-async fn lock_seat(workspace: &Workspace, seat: u16, retention_ms: u64, attempt: Timestamp) {
-    let network = read_network_file(&workspace.resolve_path("net/network.toml")).unwrap();
-    let read_keys = |seat: u16| {
-        let path = workspace.resolve_path(&format!("net/validators/{seat}/validator.key"));
-        ValidatorKeys::from_seed(read_key_file(&path, KeyRole::Validator).unwrap())
-    };
-    let mut amendment = network.create_amendment().unwrap();
-    amendment.retention_ms = Some(retention_ms);
-    let draft = Draft { amendment, attempt };
-    let message = VoteMessage::new(&network, &draft.create_statement(), attempt);
-    let mut approvals = draft.create_aggregator(network.clone());
+fn read_seat_keys(workspace: &Workspace, seat: u16) -> ValidatorKeys {
+    let path = workspace.resolve_path(&format!("net/validators/{seat}/validator.key"));
+    ValidatorKeys::from_seed(read_key_file(&path, KeyRole::Validator).unwrap())
+}
+
+/// Seats 0 to 2 sign `statement`, and the client is that of a liar in seat 3.
+fn certify_for_liar<S: Statement>(
+    workspace: &Workspace,
+    network: Arc<Network>,
+    (statement, attempt): (S, Timestamp),
+) -> (Client, Certificate<S>) {
+    let message = VoteMessage::new(&network, &statement, attempt);
+    let mut votes = VoteAggregator::new(network.clone(), statement, attempt);
     for signer in 0..3 {
-        approvals.add_vote(
-            ValidatorIndex(signer),
-            &message.sign(&read_keys(signer).vote_key),
-        );
+        let vote = message.sign(&read_seat_keys(workspace, signer).vote_key);
+        votes.add_vote(ValidatorIndex(signer), &vote);
     }
     let client = Client::new(network);
     client.transport.add_credential(Credential {
         principal: Principal::Validator(ValidatorIndex(3)),
-        key: read_keys(3).identity_key,
+        key: read_seat_keys(workspace, 3).identity_key,
     });
+    (client, votes.build_certificate().unwrap().into_inner())
+}
+
+/// Locks `seat` on an amendment with `retention_ms`, as a liar can who has seen a quorum's approvals.
+async fn lock_seat(workspace: &Workspace, seat: u16, retention_ms: u64, attempt: Timestamp) {
+    let network = read_network_file(&workspace.resolve_path("net/network.toml")).unwrap();
+    let mut amendment = network.create_amendment().unwrap();
+    amendment.retention_ms = Some(retention_ms);
+    let draft = Draft { amendment, attempt };
+    let (client, certificate) =
+        certify_for_liar(workspace, network, (draft.create_statement(), attempt));
     let request = Request::Commit {
         prepared: Box::new(PreparedAmendment {
             amendment: draft.amendment,
-            certificate: approvals.build_certificate().unwrap().into_inner(),
+            certificate,
         }),
         timestamp: client.environment.now(),
     };
     client.call(ValidatorIndex(seat), &request).await.unwrap();
+}
+
+/// The reservation is one that the clocks of a quorum have allowed while they were centuries ahead.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_draft_exceeds_the_attempts_of_a_clock_error() {
+    let workspace = Workspace::with_localnet(SHORT_WINDOW);
+    workspace.wait_until_ready();
+    let network = read_network_file(&workspace.resolve_path("net/network.toml")).unwrap();
+    let (client, reservation) = certify_for_liar(
+        &workspace,
+        network,
+        (ReservationStatement, Timestamp(1 << 44)),
+    );
+    let request = Request::ExchangeReservation(Some(reservation));
+    client.call(ValidatorIndex(0), &request).await.unwrap();
+    for seat in [0, 1] {
+        workspace.run_json(&format!("network withdraw {}", format_config(seat)));
+    }
+    let approve = create_draft(&workspace, "draft", "");
+    approve_draft(&workspace, &approve, 0);
+    approve_draft(&workspace, &approve, 1);
+    approve_draft(&workspace, &format!("{approve} --wait"), 2);
+    assert_eq!(workspace.run_json("network update")["epoch"], 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

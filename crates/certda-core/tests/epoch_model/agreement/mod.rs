@@ -1,7 +1,9 @@
-//! Choosing one amendment from two rival drafts (A1 to A6), with n = 4 and f = 1.
+//! Choosing one amendment from two rival drafts (A1 to A7), with n = 4 and f = 1.
 //!
 //! The liar has no state: it signs everything, and shows any certificate to anyone at any time.
 //! Correct operators approve any draft in any attempt that their validators permit.
+//! Clocks are arbitrary: any attempt can be reserved, and a recovery reads the lowest time.
+//! A `commit` is the report of an open lock. A quorum of them lets every holder sign (A7).
 //! Each step is a call of `AgreementState`, and a mutation alters its input or its result.
 
 mod product;
@@ -35,9 +37,16 @@ enum Mutation {
     ReleaseOnSameDraft,
     LockClosedAttempt,
     SkipWithdrawal,
-    ReopenAttemptsAfterLoss,
+    /// Release 0.3.0: only the clock closes the forgotten attempts.
+    RecoverByClock,
+    /// `RecoverByClock`, and a validator that signs a commit ignores every other amendment afterwards.
+    RecoverByClockAndDecideOnce,
+    /// The approver alone has stored the reservation.
+    ApproveBeforeReplication,
+    /// A seat's answer counts toward a quorum although it has lost its disk since.
+    CountReservationsAcrossLoss,
+    CountLocksAcrossLoss,
     SkipLockRecovery,
-    CommitWithoutVoteWindow,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -69,12 +78,19 @@ struct Validator {
     /// The signatures that it has sent, by the index of the ballot. They outlast a wipe.
     approvals: BitSet,
     commits: BitSet,
+    /// Only with `RecoverByClockAndDecideOnce`: the stored draft, and the ballots signed after that decision.
+    decision: Option<u8>,
+    decided_commits: BitSet,
+    /// Only with `CountReservationsAcrossLoss`.
+    forgotten_reservation: u8,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct State {
     validators: [Validator; CORRECT_COUNT],
     wipe_count: u8,
+    /// The highest attempt whose reservation a quorum has had at one instant.
+    replicated_attempt: u8,
     last_ballot: Option<Ballot>,
 }
 
@@ -93,7 +109,9 @@ impl State {
 #[derive(Debug)]
 #[expect(dead_code, reason = "traces print the fields")]
 enum Action {
+    StoreReservation(usize, u8),
     Approve(usize, Ballot),
+    Decide(usize, Ballot),
     Withdraw(usize, u8),
     DeliverPrepareCertificate(usize, Ballot),
     Wipe(usize),
@@ -140,6 +158,12 @@ impl Scenario {
 
     /// A3 and A4.
     fn handle_prepare_certificate(&self, validator: &mut Validator, ballot: Ballot) {
+        if validator
+            .decision
+            .is_some_and(|draft| draft != ballot.draft)
+        {
+            return;
+        }
         let input = validator.stored;
         let (mut output, mut has_signed) = apply_event(input, Event::Deliver(ballot));
         if !has_signed {
@@ -165,24 +189,54 @@ impl Scenario {
         }
     }
 
-    /// A6. The clock is past every attempt that the validator had entered, so `current_attempt`
-    /// is at least what it was. A withdrawal stands for any higher value.
+    /// They matter only until the last recovery has ended. Afterwards every attempt counts as reserved.
+    fn uses_reservations(&self, state: &State) -> bool {
+        let is_recovering = state.validators.iter().any(|peer| peer.is_recovering);
+        let has_recovery_ahead = is_recovering || state.wipe_count < self.wipe_count;
+        has_recovery_ahead
+            && state.last_ballot.is_none()
+            && !self.has_mutation(Mutation::RecoverByClock)
+            && !self.has_mutation(Mutation::RecoverByClockAndDecideOnce)
+    }
+
+    /// A7. The liar reports every reservation as stored.
+    fn update_reservations(&self, state: &mut State) {
+        if !self.uses_reservations(state) {
+            state.replicated_attempt = 0;
+            (state.validators.iter_mut()).for_each(|peer| peer.stored.reserved_attempt = 0);
+            return;
+        }
+        let mut attempts = (state.validators)
+            .map(|peer| peer.stored.reserved_attempt.max(peer.forgotten_reservation));
+        attempts.sort_unstable();
+        let attempt = attempts[CORRECT_COUNT - (QUORUM - LIAR_COUNT)];
+        state.replicated_attempt = state.replicated_attempt.max(attempt);
+    }
+
+    fn get_approval_limit(&self, state: &State, validator: &Validator) -> u8 {
+        if !self.uses_reservations(state) {
+            self.attempt_count
+        } else if self.has_mutation(Mutation::ApproveBeforeReplication) {
+            validator.stored.reserved_attempt
+        } else {
+            state.replicated_attempt
+        }
+    }
+
+    /// A6. A later `Withdraw` stands for any higher closing attempt, and for a reservation from the liar.
     fn recover_validator(&self, state: &State, index: usize, liar_lock: Option<Ballot>) -> State {
         let mut next = *state;
-        let mut locks = [liar_lock; CORRECT_COUNT];
-        for peer in (0..CORRECT_COUNT).filter(|peer| *peer != index) {
-            locks[peer] = state.validators[peer].stored.lock;
+        let mut answers = state
+            .validators
+            .map(|peer| (peer.stored.lock, peer.stored.reserved_attempt));
+        answers[index].0 = liar_lock;
+        if self.has_mutation(Mutation::SkipLockRecovery) {
+            answers.iter_mut().for_each(|(lock, _)| *lock = None);
         }
         let validator = &mut next.validators[index];
-        let mut attempt = validator.stored.current_attempt;
-        match self.mutation {
-            Some(Mutation::ReopenAttemptsAfterLoss) => attempt = 0,
-            Some(Mutation::SkipLockRecovery) => locks.fill(None),
-            _ => {}
-        }
         validator.is_recovering = false;
-        (validator.stored, _) = apply_event(Stored::default(), Event::Recover(attempt, locks));
-        if !self.has_mutation(Mutation::CommitWithoutVoteWindow) {
+        (validator.stored, _) = apply_event(validator.stored, Event::Recover(answers));
+        if !self.has_mutation(Mutation::CountLocksAcrossLoss) {
             for ballot in self.list_ballots() {
                 if state.count_commits(ballot) + LIAR_COUNT < QUORUM {
                     validator.commits.remove_index(ballot.to_index());
@@ -232,6 +286,14 @@ impl System for Scenario {
             .filter(|ballot| state.count_approvals(*ballot) + LIAR_COUNT >= QUORUM);
         let is_any_recovering = state.validators.iter().any(|peer| peer.is_recovering);
         for (index, validator) in state.validators.iter().enumerate() {
+            if self.uses_reservations(state) {
+                for attempt in validator.stored.reserved_attempt + 1..=self.attempt_count {
+                    let mut next = *state;
+                    (next.validators[index].stored, _) =
+                        apply_event(validator.stored, Event::StoreReservation(attempt));
+                    steps.push((Action::StoreReservation(index, attempt), next));
+                }
+            }
             if validator.is_recovering {
                 for liar_lock in prepared.clone().map(Some).chain([None]) {
                     let next = self.recover_validator(state, index, liar_lock);
@@ -242,7 +304,12 @@ impl System for Scenario {
             for ballot in self.list_ballots() {
                 let is_drafted = (state.last_ballot)
                     .map_or(ballot.attempt <= self.attempt_count, |last| last == ballot);
-                if is_drafted && let Some(approver) = self.approve_ballot(*validator, ballot) {
+                let is_reserved = ballot.attempt <= self.get_approval_limit(state, validator)
+                    || state.last_ballot.is_some();
+                if is_drafted
+                    && is_reserved
+                    && let Some(approver) = self.approve_ballot(*validator, ballot)
+                {
                     let mut next = *state;
                     next.validators[index] = approver;
                     steps.push((Action::Approve(index, ballot), next));
@@ -252,6 +319,16 @@ impl System for Scenario {
                 let mut next = *state;
                 self.handle_prepare_certificate(&mut next.validators[index], ballot);
                 steps.push((Action::DeliverPrepareCertificate(index, ballot), next));
+            }
+            if self.has_mutation(Mutation::RecoverByClockAndDecideOnce)
+                && let Some(lock) = validator.stored.lock
+                && lock.attempt == validator.stored.current_attempt
+                && state.count_commits(lock) + LIAR_COUNT >= QUORUM
+            {
+                let mut next = *state;
+                next.validators[index].decision = Some(lock.draft);
+                (next.validators[index].decided_commits).insert_index(lock.to_index());
+                steps.push((Action::Decide(index, lock), next));
             }
             if state.last_ballot.is_some() {
                 continue;
@@ -266,8 +343,12 @@ impl System for Scenario {
             if state.wipe_count < self.wipe_count && !is_any_recovering {
                 let mut next = *state;
                 next.wipe_count += 1;
-                next.validators[index].stored.lock = None;
-                next.validators[index].is_recovering = true;
+                let wiped = &mut next.validators[index];
+                if self.has_mutation(Mutation::CountReservationsAcrossLoss) {
+                    wiped.forgotten_reservation = wiped.stored.reserved_attempt;
+                }
+                (wiped.stored, wiped.decision, wiped.is_recovering) =
+                    (Stored::default(), None, true);
                 steps.push((Action::Wipe(index), next));
             }
         }
@@ -275,6 +356,7 @@ impl System for Scenario {
             steps.extend(self.list_last_attempts(state));
         }
         for (_, next) in &mut steps {
+            self.update_reservations(next);
             next.validators.sort_unstable();
         }
         steps
@@ -291,6 +373,9 @@ impl System for Scenario {
                 };
                 state.validators.iter().filter(has_commit).count()
             }
+            Some(Mutation::RecoverByClockAndDecideOnce) => (state.validators.iter())
+                .filter(|validator| validator.decided_commits.contains(ballot.to_index()))
+                .count(),
             _ => state.count_commits(ballot),
         };
         let certified =
@@ -316,7 +401,10 @@ impl System for Scenario {
             }
             // The liar answers the full pass: it and a recovering validator are more than f.
             Action::Approve(..) | Action::BeginLastAttempt(_) | Action::Recover(_) => true,
-            Action::Withdraw(..) | Action::Wipe(_) => false,
+            Action::StoreReservation(..)
+            | Action::Decide(..)
+            | Action::Withdraw(..)
+            | Action::Wipe(_) => false,
         }
     }
 
@@ -324,10 +412,7 @@ impl System for Scenario {
         let validators = state.validators.iter();
         format!(
             "{:?}",
-            Vec::from_iter(
-                validators
-                    .map(|validator| (validator.stored.current_attempt, validator.stored.lock))
-            )
+            Vec::from_iter(validators.map(|validator| validator.stored))
         )
     }
 }

@@ -5,8 +5,8 @@ use certda_core::testing::{
     certify_statement, create_network, create_replacement, create_validator_keys,
 };
 use certda_core::{
-    AgreementError, AgreementPhase, AgreementState, Draft, EpochAnswers, Network, Parameters,
-    PreparedAmendment, SeatReport, SharedNetwork, Timestamp, Verified,
+    AgreementState, Draft, EpochAnswers, Network, Parameters, PreparedAmendment, Reservation,
+    ReservationStatement, SeatReport, SharedNetwork, Timestamp, Verified,
 };
 use rustc_hash::FxHashMap;
 use std::cell::RefCell;
@@ -16,20 +16,21 @@ use std::time::Duration;
 /// Attempt `a` of the model is `a` milliseconds later.
 const FIRST_ATTEMPT: Timestamp = Timestamp(1_800_000_000_000);
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Stored {
     pub current_attempt: u8,
     pub lock: Option<Ballot>,
+    pub reserved_attempt: u8,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Event {
     Approve(Ballot),
     Deliver(Ballot),
-    /// At the time that raises `current_attempt` to this value.
+    StoreReservation(u8),
     Withdraw(u8),
-    /// Like `Withdraw`, with the locks in the answers of the full pass.
-    Recover(u8, [Option<Ballot>; CORRECT_COUNT]),
+    /// With the lock and the reserved attempt in each answer of the full pass.
+    Recover([(Option<Ballot>, u8); CORRECT_COUNT]),
 }
 
 /// Returns the next state, and whether it yields the approval or commit that `event` asks for.
@@ -49,9 +50,10 @@ pub fn apply_event(stored: Stored, event: Event) -> (Stored, bool) {
 
 struct Product {
     network: Arc<Network>,
-    /// All seats are ready, and their clocks agree.
+    /// All seats are ready.
     reports: EpochAnswers<SeatReport>,
     prepared: FxHashMap<Ballot, (Draft, Verified<PreparedAmendment>)>,
+    reservations: FxHashMap<u8, Verified<Reservation>>,
     results: FxHashMap<(Stored, Event), (Stored, bool)>,
 }
 
@@ -66,7 +68,6 @@ impl Product {
         for seat in network.thresholds().validator_indexes() {
             let report = SeatReport {
                 is_ready: true,
-                clock_difference: Duration::ZERO,
                 ..SeatReport::default()
             };
             reports
@@ -77,6 +78,7 @@ impl Product {
             network,
             reports,
             prepared: FxHashMap::default(),
+            reservations: FxHashMap::default(),
             results: FxHashMap::default(),
         }
     }
@@ -99,65 +101,84 @@ impl Product {
         entry.clone()
     }
 
+    fn certify_reservation(&mut self, attempt: u8) -> Verified<Reservation> {
+        let certify =
+            || certify_statement(&self.network, ReservationStatement, to_timestamp(attempt));
+        self.reservations
+            .entry(attempt)
+            .or_insert_with(certify)
+            .clone()
+    }
+
     fn run_event(&mut self, stored: Stored, event: Event) -> (Stored, bool) {
-        let state = AgreementState {
+        let mut state = AgreementState {
             current_attempt: to_timestamp(stored.current_attempt),
             lock: (stored.lock).map(|lock| self.prepare_ballot(lock).1.into_inner()),
-            phase: match event {
-                Event::Recover(..) => AgreementPhase::Recovering,
-                _ => AgreementPhase::Open,
-            },
+            reservation: Some(
+                self.certify_reservation(stored.reserved_attempt)
+                    .into_inner(),
+            ),
             ..AgreementState::default()
         };
-        let (key, now) = (create_validator_keys(1).vote_key, FIRST_ATTEMPT);
-        let margin = 2 * self.network.parameters().clock_allowance + Duration::from_millis(1);
+        let (key, now, network) = (
+            create_validator_keys(1).vote_key,
+            FIRST_ATTEMPT,
+            self.network.clone(),
+        );
         let (next, has_signed) = match event {
             Event::Approve(ballot) => {
                 let (draft, _) = self.prepare_ballot(ballot);
-                let next = (state.approve_draft(&key, draft, &self.reports, now)).unwrap_or(state);
+                let next = (state.approve_draft(&key, draft, &self.reports)).unwrap_or(state);
                 let has_approval = next.approval.is_some();
                 (Ok(next), has_approval)
             }
             Event::Deliver(ballot) => {
                 let (_, prepared) = self.prepare_ballot(ballot);
-                let next = state.handle_prepare_certificate(&self.network, &prepared);
+                let next = state.handle_prepare_certificate(&network, &prepared);
                 let has_commit = next.as_ref().is_ok_and(|next| {
-                    // A commit of the model is the report of an open lock, and its certificate is a decision (A7).
-                    let result = next.sign_commit(&key, &self.network, &prepared, now, now);
+                    let result = next.sign_commit(&key, &network, &prepared, now, now);
                     let is_open =
                         (next.create_status(next.epoch)).has_open_lock(prepared.draft_id());
-                    assert_eq!(
-                        matches!(result, Err(AgreementError::UnconfirmedLock)),
-                        is_open
-                    );
+                    assert_eq!(result.is_ok(), is_open);
                     is_open
                 });
                 (next, has_commit)
             }
-            Event::Withdraw(attempt) => (
-                state.withdraw_attempts(&self.reports, to_timestamp(attempt) - margin),
+            Event::StoreReservation(attempt) => (
+                state.store_reservation(&network, &self.certify_reservation(attempt)),
                 false,
             ),
-            Event::Recover(attempt, locks) => {
-                let locks: Vec<_> = (locks.into_iter().flatten())
-                    .map(|lock| self.prepare_ballot(lock).1)
-                    .collect();
-                (
-                    state.finish_recovery(&locks, &self.reports, to_timestamp(attempt) - margin),
-                    false,
-                )
+            Event::Withdraw(attempt) => (
+                state.withdraw_attempts(&network, to_timestamp(attempt)),
+                false,
+            ),
+            Event::Recover(answers) => {
+                for (lock, attempt) in answers {
+                    let result =
+                        state.store_reservation(&network, &self.certify_reservation(attempt));
+                    state = result.expect("the epoch stays");
+                    if let Some(lock) = lock {
+                        let result = state.restore_lock(&network, &self.prepare_ballot(lock).1);
+                        state = result.expect("the epoch stays");
+                    }
+                }
+                let state = state.end_full_pass(&network).expect("the epoch stays");
+                (state.finish_recovery(&network, Timestamp::default()), false)
             }
         };
         let next = next.expect("only an approval or a commit is refused");
-        assert_eq!(next.phase, AgreementPhase::Open);
-        let current_attempt = u8::try_from(next.current_attempt.0 - FIRST_ATTEMPT.0);
+        assert!(!next.is_recovering);
+        let to_attempt = |time: Timestamp| {
+            u8::try_from(time.0 - FIRST_ATTEMPT.0).expect("it is an attempt of the model")
+        };
         let find_ballot = |lock: PreparedAmendment| {
             let mut entries = self.prepared.iter();
             let entry = entries.find(|(_, (_, prepared))| **prepared == lock);
             *entry.expect("a lock is a delivered certificate").0
         };
         let stored = Stored {
-            current_attempt: current_attempt.expect("it is an attempt of the model"),
+            current_attempt: to_attempt(next.current_attempt),
+            reserved_attempt: to_attempt(next.get_reserved_attempt()),
             lock: next.lock.map(find_ballot),
         };
         (stored, has_signed)

@@ -84,11 +84,27 @@ fn two_mutations_need_four_attempts_to_fork() {
 #[test]
 fn each_recovery_rule_is_necessary_for_agreement() {
     for mutation in [
-        Mutation::ReopenAttemptsAfterLoss,
+        Mutation::RecoverByClock,
+        Mutation::ApproveBeforeReplication,
+        Mutation::CountLocksAcrossLoss,
         Mutation::SkipLockRecovery,
-        Mutation::CommitWithoutVoteWindow,
     ] {
         assert_refuted(create_scenario(2, 1), mutation, AGREEMENT);
+    }
+}
+
+#[test]
+fn two_attempts_with_two_wipes_agree() {
+    check_model(create_scenario(2, 2));
+}
+
+#[test]
+fn two_wipes_refute_a_stored_decision_and_a_quorum_without_a_common_instant() {
+    for mutation in [
+        Mutation::RecoverByClockAndDecideOnce,
+        Mutation::CountReservationsAcrossLoss,
+    ] {
+        assert_refuted(create_scenario(2, 2), mutation, AGREEMENT);
     }
 }
 

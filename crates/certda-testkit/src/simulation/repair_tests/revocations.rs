@@ -70,6 +70,7 @@ pub(super) async fn script_accomplice(app: &ScriptedApp, proposals: &[&ProposalB
             intents: List(vec![Intents::EMPTY]),
             upgraded_at: Timestamp(0),
             lock_attempt: None,
+            reservation: None,
             suspended_app_ids: List(Vec::new()),
         }),
         _ => None,
