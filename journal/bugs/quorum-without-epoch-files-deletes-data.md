@@ -24,4 +24,10 @@ It is agreed that a validator has votes and no certificate of an epoch only for 
 | The quorum still deleted a promised blob, if one earlier write was dated by clocks that were ahead | The highest timestamp was of the first epoch | The start also reads the windows before the own clock and before the store's expiry time | `a_certificate_from_clocks_that_were_ahead_does_not_hide_a_later_epoch` |
 | One bad sector failed every start after a lock loss, which 0.3.0 survived | The error of reading a certificate ended the start | The start skips an unreadable certificate | `bad_sectors_do_not_prevent_the_start_after_a_lock_loss` |
 
-The later epoch stays unknown if all three windows are unreadable or of earlier epochs. A record of each epoch in the log would end that, and needs a new stored format.
+## The rest
+
+The later epoch stayed unknown if all three windows were unreadable or of earlier epochs. The rule that discards a clock error has since been removed, so the first idea now works:
+a validator logs its agreement state when it enters an epoch or starts in a later one, and a start after a lock loss takes that epoch. It costs one small record for each amendment, and no new format.
+A validator with that record also ends no recovery in an earlier epoch. The windows remain for a directory that loses both files before its first start after the upgrade.
+
+**Test.** `a_quorum_without_epoch_files_and_later_certificates_keeps_its_fragments`.

@@ -67,7 +67,8 @@ impl Store {
         self.mark.lock().epoch
     }
 
-    /// Raises the marked epoch, which a lock loss may have taken, to that of the latest certificates.
+    /// Raises the marked epoch, which a lock loss may have taken, to that of the agreement record or
+    /// of the latest certificates, since release 0.3.0 wrote no such record at a change of the epoch.
     /// Precedes the first [`Self::mark_epoch`].
     pub fn restore_marked_epoch(
         &self,
@@ -81,7 +82,7 @@ impl Store {
         let limits = [Some(Timestamp(u64::MAX)), Some(now), self.get_expiry_time()];
         let find_start = |limit| self.read_index(|index| index.find_latest_leaf_start(limit));
         let starts = limits.into_iter().flatten().map(find_start);
-        let mut epoch = Epoch::FIRST;
+        let mut epoch = self.read_agreement()?.1.epoch;
         for start in starts.collect::<Result<BTreeSet<_>, _>>()? {
             let until = Bucket::from_timestamp(start, 0).time_range().end;
             epoch = epoch.max(self.find_highest_epoch(start - window..until)?);

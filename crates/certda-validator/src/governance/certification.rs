@@ -25,7 +25,7 @@ impl Validator {
         let mut states = self.governance.state.subscribe();
         let (mut previous_lock, mut delay) = (None, MIN_RETRY_DELAY);
         loop {
-            let state = states.borrow_and_update().clone();
+            let (state, epoch) = (states.borrow_and_update().clone(), self.network.epoch());
             let result = self.advance_agreement(&state, &mut previous_lock).await;
             let is_idle = result.unwrap_or_else(|refusal| {
                 tracing::debug!(%refusal, "the choice of an amendment has not advanced");
@@ -34,6 +34,7 @@ impl Validator {
             tokio::select! {
                 biased;
                 _ = states.changed() => delay = MIN_RETRY_DELAY,
+                () = self.wait_for_later_epoch(epoch) => {}
                 () = sleep(delay + TURN_DELAY * self.index.0.into()), if !is_idle => {
                     delay = MAX_RETRY_DELAY.min(2 * delay);
                 }
@@ -47,6 +48,12 @@ impl Validator {
         state: &AgreementState,
         previous_lock: &mut Option<DraftId>,
     ) -> Result<bool, Refusal> {
+        let network = self.network.get_latest();
+        if state.epoch < network.epoch() {
+            // If the files that name the epoch are lost, this record keeps its retention in force.
+            let update = self.update_agreement(move |state| state.enter_epoch(&network));
+            return update.await.map(|_| true);
+        }
         if state.is_recovering {
             return self.finish_agreement_recovery().await.map(|()| true);
         }

@@ -396,8 +396,11 @@ async fn assert_kept_without_epoch_files(world: Arc<World>) {
     change_retention(&world, Some(LONG)).await;
     post_blobs(&world, 1, None).await;
     let entry = world.ledger.lock().list_certifiable().pop().unwrap();
-    let blob_id = entry.subject.blob_id();
     sleep(Duration::from_secs(10)).await;
+    assert_kept_after_file_loss(world, entry.subject.blob_id()).await;
+}
+
+async fn assert_kept_after_file_loss(world: Arc<World>, blob_id: BlobId) {
     stop_seat(&world, V3, 2 * MEDIUM);
     for seat in [V0, V1, V2] {
         assert!(world.cluster.lock().reserve_loss(seat, Loss::Detected, 3));
@@ -425,6 +428,17 @@ async fn a_certificate_from_clocks_that_were_ahead_does_not_hide_a_later_epoch()
     post_blobs(&world, 1, None).await;
     step_all_clocks(&world, Duration::ZERO).await;
     assert_kept_without_epoch_files(world).await;
+}
+
+/// The app holds the only certificate of the later epoch.
+#[tokio::test(start_paused = true)]
+async fn a_quorum_without_epoch_files_and_later_certificates_keeps_its_fragments() {
+    let world = start_with_retention(SHORT).await;
+    change_retention(&world, Some(LONG)).await;
+    let app = create_app(&world);
+    let chain = app.create_chain(None, 1, 1.0);
+    assert!(app.propose_chain(&chain, &SEATS).await[0].is_some());
+    assert_kept_after_file_loss(world, chain[0].header.blob_id).await;
 }
 
 /// No validator has the blob. The one of epoch 1 may also have a hidden certificate of epoch 0.
