@@ -14,7 +14,17 @@ During a recovery it also waits for 2f + 1 answers, which the full pass needs an
 
 **Cost.** If the offered copy is not confirmed, the import asks all peers, and waits up to 1 s for a silent one. The app can be suspended until the next check.
 
-**What remains.** The date can still be false if fewer than f + 1 of the answering peers agree, or for an app's last expired state below its head. A peer confirms that one with any state of at least its sequence,
-so the timestamps cannot be compared. Storing such a copy as undated needs a stored flag, and was not built.
+## The rest
 
-**Tests.** `a_new_seat_takes_no_forged_timestamp_for_an_expired_head`, and `known_issue_a_new_seat_takes_no_forged_timestamp_for_an_expired_state_below_the_head`, where the date is 7 s late.
+The date could still be false if no f + 1 copies agreed, and for an app's last expired state below its head, whose timestamp was never compared. In the simulation it was 7 s late.
+
+**Fix.** Both now take one path. If the poll does not confirm the offered timestamp, the validator fetches the copies of the peers that have one, and keeps that with the most support.
+Let j liars report copies below all correct ones. Each of those has a support of at most j, and the lowest correct copy has at least j + 1, provided that f + 1 correct peers hold one. The same holds above.
+So the result lies within the correct copies, although a liar may withhold the median. This replaces the search for equal copies, and the second poll.
+
+**Cost.** Up to one `GetStates` for each holder, for a state whose offered copy is not confirmed.
+
+**What remains.** If at most f correct peers deliver a copy within the timeout, f liars can outweigh them. A validator then cannot tell the two groups apart, and refusing the state would suspend its app for good.
+A peer that has expired a later state answers with that one's timestamp, which widens the range until this validator expires that state too.
+
+**Tests.** `a_new_seat_takes_no_forged_timestamp_for_an_expired_head`, `a_new_seat_takes_no_forged_timestamp_for_an_expired_state_below_the_head`, `a_new_seat_takes_no_forged_timestamp_for_an_expired_state_without_equal_copies`.

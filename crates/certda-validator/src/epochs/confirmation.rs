@@ -30,11 +30,20 @@ pub(crate) struct Confirmations {
     pub is_inconclusive: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PollKind {
+    /// For an expired certificate, any expired copy confirms.
+    Confirm,
+    /// Keeps the times of all copies, and also ends at `2f + 1` of them, which have a median.
+    SelectCopy,
+}
+
 /// The answers about one certificate.
 struct Tally {
     times: CertificateTimes,
     is_expired: bool,
     copies: CertificateCopies,
+    copy_count: usize,
 }
 
 /// The certificate with which `store` answers `claim`.
@@ -96,6 +105,10 @@ impl Validator {
         (self.epochs.trusts_old_certificates).store(true, Ordering::SeqCst);
     }
 
+    pub(super) fn is_trusting_old_certificates(&self) -> bool {
+        self.epochs.trusts_old_certificates.load(Ordering::SeqCst)
+    }
+
     /// Appends those of `certificates` that the peers confirm within `timeout`, without a sync. In the
     /// result, `accepted` is empty.
     pub(crate) async fn import_old_certificates(
@@ -106,8 +119,14 @@ impl Validator {
         if certificates.is_empty() {
             return Ok(Confirmations::default());
         }
-        let (certificates, mut unconfirmed) =
-            self.import_expired_heads(certificates, timeout).await?;
+        let (heads, certificates) = certificates.into_iter().partition(|old| {
+            let head = old.certificate();
+            self.is_certificate_expired(head)
+                && self.log.lock_app(head.subject.app_id()).is_new_head(head)
+        });
+        let mut heads =
+            (self.confirm_expired_states(heads, CertificateClaim::for_head, timeout)).await;
+        self.append_certificates(heads.accepted).await?;
         let create_claim = |certificate: &Certificate| {
             let app_id = certificate.subject.app_id();
             match self.log.lock_app(app_id).is_new_head(certificate) {
@@ -117,7 +136,8 @@ impl Validator {
         };
         let mut result = (self.confirm_certificates(certificates, create_claim, timeout)).await;
         (self.append_certificates(std::mem::take(&mut result.accepted))).await?;
-        result.unconfirmed.append(&mut unconfirmed);
+        result.unconfirmed.append(&mut heads.unconfirmed);
+        result.is_inconclusive |= heads.is_inconclusive;
         Ok(result)
     }
 
@@ -128,7 +148,7 @@ impl Validator {
         timeout: Duration,
     ) -> Confirmations {
         let mut result = Confirmations::default();
-        if self.epochs.trusts_old_certificates.load(Ordering::SeqCst) {
+        if self.is_trusting_old_certificates() {
             let accepted = certificates
                 .into_iter()
                 .map(OldCertificate::accept_unchecked);
@@ -136,9 +156,8 @@ impl Validator {
             return result;
         }
         for chunk in certificates.chunks(MAX_LIST_LENGTH) {
-            let is_expired = |certificate: &_| self.is_certificate_expired(certificate);
             let answers = self
-                .poll_claims(chunk, &create_claim, is_expired, timeout)
+                .poll_claims(chunk, &create_claim, PollKind::Confirm, timeout)
                 .await;
             let is_short = answers.answers().len() < self.network.thresholds().restart_peer_count();
             for (index, old) in chunk.iter().enumerate() {
@@ -155,12 +174,12 @@ impl Validator {
     }
 
     /// Asks `f + 1` peers, and another one for each that does not confirm every claim. Each answer has
-    /// an item for each of `certificates`. For those that `is_expired` accepts, any expired copy confirms.
+    /// an item for each of `certificates`.
     pub(super) async fn poll_claims(
         &self,
         certificates: &[OldCertificate],
         create_claim: impl Fn(&Certificate) -> CertificateClaim,
-        is_expired: impl Fn(&Certificate) -> bool,
+        kind: PollKind,
         timeout: Duration,
     ) -> EpochAnswers<Vec<Option<CertificateTimes>>> {
         let (mut answers, started_at) = (EpochAnswers::new(&self.network), Instant::now());
@@ -171,8 +190,9 @@ impl Validator {
         };
         let mut tallies = Vec::from_iter(certificates.map(|certificate| Tally {
             times: CertificateTimes::from_certificate(answers.network(), certificate),
-            is_expired: is_expired(certificate),
+            is_expired: kind == PollKind::Confirm && self.is_certificate_expired(certificate),
             copies: CertificateCopies::default(),
+            copy_count: 0,
         }));
         let ask_peer = |peer| {
             let response = self.transport.call(peer, &request);
@@ -183,6 +203,7 @@ impl Validator {
         loop {
             let supports = tallies
                 .iter()
+                .filter(|own| kind == PollKind::Confirm || own.copy_count < 2 * required_count - 1)
                 .map(|own| own.copies.count_support(own.times));
             let missing_count = required_count - supports.fold(required_count, usize::min);
             if missing_count == 0 {
@@ -214,26 +235,36 @@ impl Validator {
         answers
     }
 
-    /// An expired certificate promises nothing, so another expired one counts as an equal copy. Otherwise
-    /// a head that under `2f + 1` validators hold with different timestamps would never reach the others.
     fn count_confirmations(
         &self,
         network: &Network,
         tallies: &mut [Tally],
         copies: Vec<Option<CertificateCopy>>,
     ) -> Vec<Option<CertificateTimes>> {
-        let agreed_time = self.get_agreed_time();
         let count_copy = |(tally, copy): (&mut Tally, Option<CertificateCopy>)| {
-            let mut times = copy?.compute_times(network);
-            if tally.is_expired
-                && (self.is_expired(times.timestamp) || Some(times.expires_at) < agreed_time)
-            {
-                times = tally.times;
-            }
+            let times = self.equate_expired_times(
+                copy?.compute_times(network),
+                tally.times,
+                tally.is_expired,
+            );
             tally.copies.add_copy(times);
+            tally.copy_count += 1;
             Some(times)
         };
         tallies.iter_mut().zip(copies).map(count_copy).collect()
+    }
+
+    /// An expired certificate promises nothing, so an expired `copy` counts as equal to `own`. Otherwise
+    /// a head that under `2f + 1` validators hold with different timestamps would never reach the others.
+    pub(super) fn equate_expired_times(
+        &self,
+        copy: CertificateTimes,
+        own: CertificateTimes,
+        is_own_expired: bool,
+    ) -> CertificateTimes {
+        let is_equal = is_own_expired
+            && (self.is_expired(copy.timestamp) || Some(copy.expires_at) < self.get_agreed_time());
+        if is_equal { own } else { copy }
     }
 
     /// Whether a peer that lists one of the `unconfirmed` certificates may have data that this validator

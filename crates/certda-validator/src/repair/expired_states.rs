@@ -97,7 +97,7 @@ impl Validator {
             // The poll proves only the expiry of the sequence, and readers count the stored header.
             Err(old) if !self.is_in_own_chain(old.certificate()).await? => None,
             Err(old) => {
-                let poll = self.confirm_certificates(
+                let poll = self.confirm_expired_states(
                     vec![old],
                     CertificateClaim::for_expiry,
                     PEER_TIMEOUT,

@@ -428,10 +428,9 @@ async fn a_new_seat_takes_no_forged_timestamp_for_an_expired_head() {
     finish_test(&world);
 }
 
-/// Any expired state of at least its sequence confirms the liar's copy, so no timestamps are compared.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an expired state has a forged timestamp")]
-async fn known_issue_a_new_seat_takes_no_forged_timestamp_for_an_expired_state_below_the_head() {
+/// Unless `has_equal_copies`, a partition leaves three true certificates of each state until they expire.
+/// The liar has the median, and delivers a forged copy instead.
+async fn assert_true_expired_timestamps(has_equal_copies: bool) {
     let retention = Duration::from_secs(600);
     let world = start_epoch_network(|scenario| {
         (scenario.byzantine).insert(LIAR, vec![ValidatorBehavior::SignEverything]);
@@ -440,6 +439,13 @@ async fn known_issue_a_new_seat_takes_no_forged_timestamp_for_an_expired_state_b
     })
     .await;
     let (seats, mut states) = ([V0, V1, V2, LIAR], Vec::new());
+    let holder_sets: &[&[ValidatorIndex]] = match has_equal_copies {
+        true => &[&seats],
+        false => &[&[V0, V1], &[LIAR], &[V2]],
+    };
+    if !has_equal_copies {
+        world.block_links(&[0, 1, 2, 3], &[0, 1, 2, 3], 2 * retention);
+    }
     let certify_successor = async |app: &ScriptedApp, previous: Option<&Certificate>| {
         let previous = previous.and_then(|state| state.subject.state_header());
         let chain = app.create_chain(previous, 1, 1.0);
@@ -449,10 +455,18 @@ async fn known_issue_a_new_seat_takes_no_forged_timestamp_for_an_expired_state_b
     };
     for _ in 0..10 {
         let app = create_app(&world);
-        states.push((certify_successor(&app, None).await, app));
+        let (chain, mut copies) = (app.create_chain(None, 1, 1.0), Vec::new());
+        for &holders in holder_sets {
+            let state = app.propose_chain(&chain, &seats).await.remove(0).unwrap();
+            app.submit_certificate(&state, holders).await;
+            copies.push(state);
+            sleep(Duration::from_millis(100)).await;
+        }
+        let timestamps = Vec::from_iter(copies.iter().map(|state| state.timestamp));
+        states.push((copies.remove(0), timestamps, app));
     }
-    sleep(2 * retention).await;
-    for (state, app) in &states {
+    sleep(if has_equal_copies { 2 } else { 5 } * retention).await;
+    for (state, _, app) in &states {
         certify_successor(app, Some(state)).await;
     }
     make_epoch_old(&world).await;
@@ -460,7 +474,7 @@ async fn known_issue_a_new_seat_takes_no_forged_timestamp_for_an_expired_state_b
     for _ in 0..10 {
         change_epoch(&world, &[(V0, SeatEvent::Replacement)]).await;
         wait_for_recovery(&world, V0).await;
-        for (state, _) in &states {
+        for (state, timestamps, _) in &states {
             let request = Request::GetStates {
                 app_id: state.subject.app_id(),
                 from: 0,
@@ -471,11 +485,23 @@ async fn known_issue_a_new_seat_takes_no_forged_timestamp_for_an_expired_state_b
             };
             let stored = answer.last_expired.unwrap();
             assert_eq!(stored.subject, state.subject);
-            assert_eq!(
-                stored.timestamp, state.timestamp,
-                "known issue: an expired state has a forged timestamp"
+            assert!(
+                timestamps.contains(&stored.timestamp),
+                "an expired state of {} has the forged timestamp {}",
+                state.timestamp,
+                stored.timestamp
             );
         }
     }
     finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_seat_takes_no_forged_timestamp_for_an_expired_state_below_the_head() {
+    assert_true_expired_timestamps(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_seat_takes_no_forged_timestamp_for_an_expired_state_without_equal_copies() {
+    assert_true_expired_timestamps(false).await;
 }
