@@ -54,3 +54,18 @@ In return, anonymous connections would need frames of 64 MiB and memory for them
 So the auditor needs an identity whose number is bounded, and an app's grant is one. The manual's procedure now includes `--app-dir`, which `check-pending` used to ignore.
 
 An independent review agreed: under the three premises, the delay grows with the number of senders. It also tried a queue for each reported blob's app, with a stored mark for each valid blob. That bounds the delay, but only if validators can check blobs as fast as all apps write them, at 51 MB/s each under the nominal load, which premise 2 excludes. The argument covers a delay, and not the refusal at 16,384 sources, for which the attacker needs no bandwidth today. With `--app-dir`, the certificate was obtained beside a paused validator.
+
+## A prototype of the upload
+
+The argument above was then tested with [a prototype](../experiments/uploaded-proofs) of the upload's best case, which drops premise 2: a validator decodes each upload at once, so only its link limits a flood.
+The simulation had 13 validators with links of 100 Mbit/s and blobs of 512 KiB. Each source repeated a false report or upload at all f + 1 holders, a second after each response. The table has the time to the certificate, from one run each.
+
+| False sources | The auditor names the blob | The auditor uploads the proof |
+|---|---|---|
+| 0 | 0.6 s | 0.5 s |
+| 96 | 11.6 s | 2.5 s |
+| 384 | 48 s | 14.8 s |
+
+The upload would pass the known issue's test, whose limit is 5 s at 96 sources, but it leaves the cause: the delay still grows with the sources. Its gain of 3 to 5 times is about the ratio of the link's 12.5 MB/s to the 4 MiB/s that checks get today.
+So it comes from giving anonymous senders the validator's whole downlink, which writes need. The guilty app also chooses the blob's size. By calculation, 384 uploads of 64 MiB take 34 minutes on that link, and 24 GiB of memory unless they take turns.
+The upload was therefore not adopted, and the bug stays open for auditors without `--app-dir`.
