@@ -65,8 +65,6 @@ That limit matters only with more than 13 validators behind a narrow link, which
 - **A completion that asks only `k` holders** instead of all. It moved 160 instead of 192 MiB with slow syncs, but took 73 s instead of 52 when all links were narrow. We did not find out why, and did not keep it.
 - **If every validator has 10 Mbit/s,** a repairer is silent for 13 s while it reads a blob of 24 MiB. The requester moves on to `f` more, their reads share the holders' uplinks and time out, and it decodes the blob itself.
   The repair ends, after six times the necessary traffic. A repairer would have to report the progress of its read, which a liar can fake. `known_issue_a_blob_is_decoded_once_although_all_repairers_have_narrow_links` shows it.
-- **A liar that moves a fifth of the link's rate keeps its batch** until it has moved twice the largest possible delivery, since the requester does not know the fragment's size. By calculation, that is 35 s with 100 validators
-  behind 10 Mbit/s, and 10 minutes with 4. It is a hundredth of that at 1 Gbit/s. `known_issue_a_liar_that_uses_a_quarter_of_a_narrow_link_loses_its_batch` shows it. Slower repairers [are replaced](bugs/slow-repairer-keeps-its-batch.md).
-- **Long round trips hide a slow repairer.** A probe's time includes the round trip, and its size stays at 128 KiB behind a slow repairer, so it understates the link's rate. An independent test put one of four validators behind
-  an uplink of 1 Mbit/s. A blob of 6 MiB with that repairer took 13 to 16 s at a round trip of 100 ms, and 30 s at 200 ms, where it was never replaced. At 200 ms, it had taken 3.5 s before this design.
-  `known_issue_a_slow_repairer_is_replaced_although_the_peers_are_distant` shows it.
+- **A liar that fills a third to a half of the link keeps its batch** until it has moved twice the largest possible delivery, since the requester does not know the fragment's size. By calculation, that is up to 21 s with 100 validators
+  behind 10 Mbit/s, and 6 minutes with 4. It is a hundredth of that at 1 Gbit/s. `known_issue_a_liar_that_fills_a_narrow_link_loses_its_batch` shows it. Slower repairers [are replaced](bugs/slow-repairer-keeps-its-batch.md).
+  A fix needs the blob's header before the fragment, which no request returns.

@@ -20,4 +20,13 @@ With 25 validators and 8 blobs, on five cores that four such networks shared, ru
 **Cost.** One new request. The slow repairer's blob takes up to 7.7 s on real sockets, and under 12 s in virtual time with 4 slow validators of 13. That is more than the former 3 s, because of the wait of 3 s after a full link.
 Behind 10 Mbit/s in virtual time, the first version downloaded at most 1.05 times what was lost, and got at least 0.85 of the link.
 
-**Tests.** `a_repairer_with_a_slow_uplink_is_replaced_while_the_own_link_is_idle`, `f_slow_repairers_cannot_make_the_own_link_appear_full`, `a_rebuild_of_one_blob_fills_a_narrow_link_without_duplicates` and `only_more_than_f_repairers_lower_the_measured_rate`.
+**A second fix.** Another independent test added a round trip of 200 ms, and the slow repairer kept its blob for 30 s. A probe's time includes the round trip, so 128 KiB showed 640 kB/s at most.
+Subtracting the round trip would not cover TCP's slow start. Instead, the probe is judged as a rival of the repairers. If it adds to their rate, or exceeds it, the link was not full, and the probe is repeated at twice the size.
+That ends when it displaces them, gains less than a quarter, or has four times their rate. In virtual time the repair takes 9 s, and 9.5 s behind a repairer with 400 kB/s.
+
+A liar also kept its batch with a fifth of the link. That tolerance is needed for samples, which overstate the rate after a lost packet. A probe cannot overstate it, so the senders together must now reach half of a probe's rate.
+
+We considered removing the probe and assuming 10 Mbit/s. A repairer with 6 Mbit/s would then keep a fragment of 32 MiB for 45 s on any link.
+
+**Tests.** `a_slow_repairer_is_replaced_although_the_peers_are_distant`, `a_probe_grows_until_it_outpaces_a_distant_repairer`, `a_liar_that_uses_a_quarter_of_a_narrow_link_loses_its_batch`,
+`a_repairer_with_a_slow_uplink_is_replaced_while_the_own_link_is_idle`, `f_slow_repairers_cannot_make_the_own_link_appear_full`, `a_rebuild_of_one_blob_fills_a_narrow_link_without_duplicates` and `only_more_than_f_repairers_lower_the_measured_rate`.

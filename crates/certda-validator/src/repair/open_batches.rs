@@ -4,7 +4,7 @@
 //! time in which it sends at its share of the link does not count. A late batch leaves the window, and
 //! keeps its blobs until the link has capacity for a second copy of them.
 
-use super::link_probe::ProbeSchedule;
+use super::link_probe::{Probe, ProbeSchedule};
 use super::peer_traffic::{PeerTraffic, TrafficSampler};
 use certda_core::{BlobId, Thresholds, ValidatorIndex};
 use futures::future::AbortHandle;
@@ -101,6 +101,10 @@ impl OpenBatches {
         request: AbortHandle,
         traffic: &PeerTraffic,
     ) -> u64 {
+        // The link may have changed since the previous repair.
+        if self.is_empty() {
+            self.sampler.probe_rate = 0;
+        }
         let batch = OpenBatch {
             repairer,
             blob_ids,
@@ -148,10 +152,10 @@ impl OpenBatches {
             && (self.link_full_at).is_some_and(|instant| instant.elapsed() < FULL_LINK_TTL)
     }
 
-    /// Call it after each sample. Returns the size of a probe, if one is due because `f` faulty repairers
+    /// Call it after each sample. Returns a probe, if one is due because `f` faulty repairers
     /// could have caused the sign of a full link.
-    pub fn take_due_probe(&mut self) -> Option<u64> {
-        let byte_count = self.sampler.sum_byte_counts();
+    pub fn take_due_probe(&mut self, traffic: &PeerTraffic) -> Option<Probe> {
+        let byte_count = traffic.sum_byte_counts();
         if !self.is_link_full() {
             self.probes = ProbeSchedule::new(byte_count);
             self.long_senders.clear();
@@ -164,7 +168,7 @@ impl OpenBatches {
 
     /// `rate` is in bytes a second.
     pub fn record_probe_rate(&mut self, rate: u64) {
-        self.sampler.link_rate = self.sampler.link_rate.max(rate);
+        self.sampler.probe_rate = self.sampler.probe_rate.max(rate);
     }
 
     /// Each blob that is not released, with its repairer.
@@ -261,24 +265,34 @@ mod tests {
         }
     }
 
-    /// The requester does not know the fragment's size, so any bytes up to the limit count as progress.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: a liar with a fifth of the link keeps its batch")]
-    async fn known_issue_a_liar_that_uses_a_quarter_of_a_narrow_link_loses_its_batch() {
+    /// The liar sends `liar_rate` bytes a second for a minute, and a probe gets the rest of 10 Mbit/s.
+    async fn is_liar_late(liar_rate: u64) -> bool {
         let (thresholds, liar) = (Thresholds::new(4).unwrap(), ValidatorIndex(1));
         let traffic = PeerTraffic::new(thresholds);
         let mut batches = OpenBatches::new(thresholds, ValidatorIndex(0), 148 << 20);
         let (request, _) = AbortHandle::new_pair();
         batches.insert_batch(liar, vec![BlobId::ZERO], request, &traffic);
-        batches.record_probe_rate(1_250_000);
+        batches.record_probe_rate(1_250_000 - liar_rate);
         for _ in 0..60 {
             tokio::time::advance(Duration::from_secs(1)).await;
-            traffic.record_progress(liar, 1_250_000 / 4, true);
+            traffic.record_progress(liar, liar_rate, true);
             batches.sample_progress(&traffic, Duration::from_secs(1));
         }
+        batches.is_repairer_late(liar)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_liar_that_uses_a_quarter_of_a_narrow_link_loses_its_batch() {
+        assert!(is_liar_late(1_250_000 / 4).await);
+    }
+
+    /// The requester does not know the fragment's size, so any bytes up to the limit count as progress.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: a liar with half of the link keeps its batch")]
+    async fn known_issue_a_liar_that_fills_a_narrow_link_loses_its_batch() {
         assert!(
-            batches.is_repairer_late(liar),
-            "known issue: a liar with a fifth of the link keeps its batch"
+            is_liar_late(1_250_000 / 2).await,
+            "known issue: a liar with half of the link keeps its batch"
         );
     }
 }

@@ -13,6 +13,8 @@ use tokio::time::Instant;
 const MIN_SENDER_RATE: u64 = 16 << 10;
 /// A sender must reach its share of the link's rate, divided by this.
 const SHARE_DIVISOR: u64 = 5;
+/// All senders together must reach the rate of a probe that competed with them, divided by this.
+const PROBE_RATE_DIVISOR: u64 = 2;
 
 /// The time that the slowest sender needs for `byte_count` bytes.
 pub(super) fn compute_transfer_timeout(byte_count: u64) -> Duration {
@@ -46,6 +48,11 @@ impl PeerTraffic {
             .map_or(0, |progress| progress.byte_count.load(Ordering::Relaxed))
     }
 
+    pub fn sum_byte_counts(&self) -> u64 {
+        let byte_counts = self.0.iter().map(|progress| &progress.byte_count);
+        byte_counts.map(|count| count.load(Ordering::Relaxed)).sum()
+    }
+
     pub fn is_inside_frame(&self, peer: ValidatorIndex) -> bool {
         (self.0.get(peer.to_usize()))
             .is_some_and(|progress| progress.is_inside_frame.load(Ordering::Relaxed))
@@ -56,9 +63,10 @@ pub(super) struct TrafficSampler {
     thresholds: Thresholds,
     byte_counts: Vec<u64>,
     sampled_at: Instant,
-    /// The highest rate of a sample or a probe since more than `f` repairers last sent at once, in bytes
-    /// a second.
-    pub link_rate: u64,
+    /// The highest rate of a sample since more than `f` repairers last sent at once, in bytes a second.
+    link_rate: u64,
+    /// The same for probes. Unlike a sample's, a probe's rate cannot exceed the link's.
+    pub probe_rate: u64,
 }
 
 impl TrafficSampler {
@@ -68,12 +76,8 @@ impl TrafficSampler {
             byte_counts: vec![0; thresholds.validator_count()],
             sampled_at: Instant::now(),
             link_rate: 0,
+            probe_rate: 0,
         }
-    }
-
-    /// The bytes of all peers up to the latest sample.
-    pub fn sum_byte_counts(&self) -> u64 {
-        self.byte_counts.iter().sum()
     }
 
     /// Returns the peers that have sent at their share of the link since the previous call. `repairers`
@@ -94,10 +98,13 @@ impl TrafficSampler {
         let total_rate = rates.iter().map(|(_, rate)| rate).sum();
         // A correct repairer sends as fast as it can, so the total is what the link carries now.
         let sending_repairers = rates.iter().filter(|(peer, _)| repairers.contains(peer));
-        self.link_rate = match sending_repairers.count() > self.thresholds.max_faulty() {
-            true => total_rate,
-            false => total_rate.max(self.link_rate),
-        };
+        if sending_repairers.count() > self.thresholds.max_faulty() {
+            (self.link_rate, self.probe_rate) = (0, 0);
+        }
+        self.link_rate = self.link_rate.max(total_rate);
+        if total_rate < self.probe_rate / PROBE_RATE_DIVISOR {
+            return BTreeSet::new();
+        }
         let min_rate = self.link_rate / (SHARE_DIVISOR * rates.len().max(1) as u64);
         let senders = rates.into_iter().filter(|(_, rate)| *rate >= min_rate);
         senders.map(|(peer, _)| peer).collect()

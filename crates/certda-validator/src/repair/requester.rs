@@ -119,7 +119,7 @@ impl Validator {
             expired_count: 0,
         };
         let mut requests = FuturesUnordered::new();
-        let mut probe_rates = futures::stream::empty().boxed();
+        let mut probes = FuturesUnordered::new();
         let (mut cursor, mut snapshot) = (None, None);
         let mut next_page_at = Instant::now();
         loop {
@@ -133,11 +133,13 @@ impl Validator {
                         self.finish_batch(&mut schedule, batch, outcome);
                     }
                 }
-                Some(rate) = probe_rates.next() => schedule.batches.record_probe_rate(rate),
+                Some(rate) = probes.next() => schedule.batches.record_probe_rate(rate),
                 () = sleep_until(schedule.batches.next_sample_at), if !schedule.batches.is_empty() => {
                     self.sample_batches(&mut schedule);
-                    if let Some(byte_count) = schedule.batches.take_due_probe() {
-                        probe_rates = self.probe_link(byte_count);
+                    if let Some(probe) = schedule.batches.take_due_probe(&self.repair.peer_traffic)
+                        && probes.is_empty()
+                    {
+                        probes.push(self.probe_link(probe));
                     }
                     is_sampled = true;
                 }

@@ -208,6 +208,7 @@ async fn known_issue_a_blob_is_decoded_once_although_all_repairers_have_narrow_l
 async fn check_slow_repairers(
     world: Arc<World>,
     slow_rate: u32,
+    blob_bytes: usize,
     trial_count: usize,
     timeout: Duration,
 ) {
@@ -227,7 +228,7 @@ async fn check_slow_repairers(
     for trial in 0..trial_count {
         set_uplink_rates(100 * LINK_BYTES_PER_SECOND);
         (world.cluster.lock().get_node(TARGET)).stop_for(Duration::from_secs(15));
-        post_history(&world, &[(1, (4 << 20) + trial)]).await;
+        post_history(&world, &[(1, blob_bytes + trial)]).await;
         set_uplink_rates(slow_rate);
         let wait_for_repairs = async |count| {
             let is_met =
@@ -252,6 +253,7 @@ async fn a_repairer_with_a_slow_uplink_is_replaced_while_the_own_link_is_idle() 
     check_slow_repairers(
         world,
         LINK_BYTES_PER_SECOND / 10,
+        4 << 20,
         48,
         Duration::from_secs(8),
     )
@@ -262,25 +264,30 @@ async fn a_repairer_with_a_slow_uplink_is_replaced_while_the_own_link_is_idle() 
 #[tokio::test(start_paused = true)]
 async fn f_slow_repairers_cannot_make_the_own_link_appear_full() {
     let world = start_custom_network(13, &[], None).await;
-    check_slow_repairers(world, 40_000, 24, Duration::from_secs(12)).await;
+    check_slow_repairers(world, 40_000, 4 << 20, 24, Duration::from_secs(12)).await;
 }
 
-/// A probe of 128 KiB takes a round trip of 200 ms, so it shows less than five times the repairer's rate.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the repair took")]
-async fn known_issue_a_slow_repairer_is_replaced_although_the_peers_are_distant() {
+async fn start_distant_network() -> Arc<World> {
     let world = start_custom_network(4, &[], None).await;
     for host in 1..4 {
         let lower_indexes = world.scenario.thresholds.validator_indexes().take(host);
         world.set_added_latency(host, lower_indexes, Duration::from_millis(100));
     }
-    check_slow_repairers(
-        world,
-        LINK_BYTES_PER_SECOND / 10,
-        48,
-        Duration::from_secs(12),
-    )
-    .await;
+    world
+}
+
+/// A probe of 128 KiB takes a round trip of 200 ms, so it shows 640 kB/s at most.
+#[tokio::test(start_paused = true)]
+async fn a_slow_repairer_is_replaced_although_the_peers_are_distant() {
+    let (world, timeout) = (start_distant_network().await, Duration::from_secs(12));
+    check_slow_repairers(world, LINK_BYTES_PER_SECOND / 10, 4 << 20, 48, timeout).await;
+}
+
+/// A fragment of 8 MiB takes 21 s, and a probe of 128 KiB is not twice as fast.
+#[tokio::test(start_paused = true)]
+async fn a_probe_grows_until_it_outpaces_a_distant_repairer() {
+    let (world, timeout) = (start_distant_network().await, Duration::from_secs(12));
+    check_slow_repairers(world, 400_000, 16 << 20, 8, timeout).await;
 }
 
 #[tokio::test(start_paused = true)]
