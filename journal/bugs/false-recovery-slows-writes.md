@@ -8,6 +8,6 @@
 The symptom was not measured again with it.
 
 **Why it is open.** No request tells the pretence from a loss: the peer can really wipe its disk. A lower allowance or a smaller share would delay the repair of
-certified data instead. Refusing repeated requests was not built; it would save at most three of the four shares.
+certified data instead. Refusing repeated requests would save nothing: the allowance is `4 / n` of the history, so a peer can spend all of it on distinct blobs. It would only delay a second real loss.
 
 **Test.** `known_issue_a_peer_that_pretends_to_recover_causes_repeated_decoding` shows the work, not the latency.

@@ -23,10 +23,11 @@ certificate ends the completion, and repair brings the fragment. Without a quoru
 at the other validators. That quota now accumulates for up to 10 minutes, and completions spend it first. The average rate that an app and a liar can reach is
 unchanged, but after an idle time they can store those 10 minutes at once. A proposal younger than the burst does not need it.
 
-**Open.** A validator counts only from the app's first connection since its start, so a replay just after a restart can still cause up to 60 s of debt there
-(`known_issue_uncertified_proposals_from_before_the_first_connection_cause_debt`). Counting from the start itself was tried: a new app then exceeded the
-limits of three quota tests. Opening each account with 60 s of unused quota was tried too. The debt was gone, but
-`a_liar_cannot_complete_signed_blobs_past_the_quota` failed: a dishonest app and a liar get the same credit.
+**A third fix.** The unused quota is not recorded, so a replay just after a restart still caused up to 60 s of debt. An app whose grant is in the log, and that has no debt, now starts with 120 s of it.
+A dishonest app with a liar gains that much at each restart. The allowance for all its charges together starts as before.
+
+**Open.** An app that has never reached the validator starts with none (`known_issue_uncertified_proposals_from_before_the_first_connection_cause_debt`). A grant has no date, and an app chooses its timestamps.
+So the validator gets the same messages from a new, dishonest app that backdates its proposals. With a credit for every new account, `a_liar_cannot_complete_signed_blobs_past_the_quota` failed.
 
 **Tests.** `certified_proposals_that_a_liar_replays_after_an_outage_cause_no_debt` and `..._during_a_partition_cause_no_debt` fail without the
-fix, and `uncertified_proposals_that_a_liar_replays_cause_no_debt` without the second. The attacks in the simulation's `quotas.rs` keep their limits.
+fix, and `uncertified_proposals_that_a_liar_replays_cause_no_debt` without the second, and `..._after_a_restart_cause_no_debt` without the third. The attacks in the simulation's `quotas.rs` keep their limits.

@@ -1,6 +1,6 @@
 //! Keeps the apps' accounts in step with the log, which holds their grants and debts.
 
-use crate::admission::AppAccount;
+use crate::admission::{AccountHistory, AppAccount};
 use crate::validator::Validator;
 use certda_core::{
     AppGrant, AppId, AppState, Epoch, GrantStanding, Quota, Record, Refusal, Request, Response,
@@ -25,13 +25,16 @@ impl Validator {
         let standing = standing.transpose()?;
         let mut state = self.log.lock_app(grant.app_id);
         let mut quota = state.find_quota().unwrap_or(Quota::ZERO);
-        let debt = state.debt.map(|debt| (debt, self.environment.now()));
+        let history = state.grant.is_some().then(|| AccountHistory {
+            debt: state.debt,
+            time: self.environment.now(),
+        });
         if let Some(standing) = standing.filter(|standing| state.is_new_grant(&grant, *standing)) {
             quota = standing.limit_quota(grant.quota);
             // A full disk must not fail the connection; the first vote appends the grant then.
             let _ = (self.log).append(&mut state, &[standing.create_record(grant.clone())]);
         }
-        Ok(self.admission.open_account(grant, quota, debt))
+        Ok(self.admission.open_account(grant, quota, history))
     }
 
     /// [`Self::open_account`] for a client. The thief of an earlier admin key can add no app.

@@ -72,6 +72,14 @@ pub(crate) enum UploadCost {
     Free,
 }
 
+/// What the log says of an app that has no account yet, as after a restart.
+#[derive(Clone, Copy)]
+pub(crate) struct AccountHistory {
+    pub debt: Option<Debt>,
+    /// The current time.
+    pub time: Timestamp,
+}
+
 pub(crate) struct AppAccount {
     pub app_id: AppId,
     /// The first grant that the app presented.
@@ -201,17 +209,24 @@ impl AppAccount {
         }
     }
 
-    /// Takes over the debt from before a restart, at the quota of that time.
-    pub(super) fn restore_debt(&self, debt: Debt, time: Timestamp) {
-        let [byte_debt, request_debt] = debt.compute_remaining_durations(time);
-        if !byte_debt.max(request_debt).is_zero() {
-            self.set_quota(debt.quota);
-            let (mut state, now) = (self.state.lock(), Instant::now());
-            state.bytes.raise_delay(byte_debt, now);
-            state.proposals.raise_delay(request_debt, now);
-            state.unused_bytes.charge_period(byte_debt);
-            state.unused_requests.charge_period(request_debt);
-        }
+    /// Takes over the debt from before a restart, at the quota of that time. The unused quota is not
+    /// recorded, so an app without debt gets that of `INITIAL_TOTAL_PERIOD`.
+    pub(super) fn restore_history(&self, AccountHistory { debt, time }: AccountHistory) {
+        let debt = debt.map(|debt| (debt.quota, debt.compute_remaining_durations(time)));
+        let Some((quota, [byte_debt, request_debt])) =
+            debt.filter(|(_, durations)| *durations != [Duration::ZERO; 2])
+        else {
+            let mut state = self.state.lock();
+            state.unused_bytes = Allowance::new(INITIAL_TOTAL_PERIOD, UNUSED_QUOTA_PERIOD);
+            state.unused_requests = Allowance::new(INITIAL_TOTAL_PERIOD, UNUSED_QUOTA_PERIOD);
+            return;
+        };
+        self.set_quota(quota);
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        state.bytes.raise_delay(byte_debt, now);
+        state.proposals.raise_delay(request_debt, now);
+        state.unused_bytes.charge_period(byte_debt);
+        state.unused_requests.charge_period(request_debt);
     }
 
     /// The debt at `time`, if `recorded` is out of date. A repayment is recorded too, so that a clock

@@ -20,7 +20,7 @@ mod reads;
 mod scheduler;
 mod write_lag;
 
-pub(crate) use account::{AppAccount, UploadCost, UploadKind};
+pub(crate) use account::{AccountHistory, AppAccount, UploadCost, UploadKind};
 pub(crate) use connection::ConnectionAccount;
 pub(crate) use frames::Reservation;
 pub(crate) use memory::SMALL_PROOF_BYTES;
@@ -30,8 +30,7 @@ pub(crate) use scheduler::ReadKind;
 use crate::config::Limits;
 use budget::ByteBudget;
 use certda_core::{
-    AppGrant, AppId, Debt, Network, Quota, Refusal, Timestamp, ValidatorIndex,
-    compute_max_response_bytes,
+    AppGrant, AppId, Network, Quota, Refusal, ValidatorIndex, compute_max_response_bytes,
 };
 use certda_net::{ConnectionOwner, RateLimiter};
 use connection_limit::ConnectionLimitMonitor;
@@ -146,18 +145,18 @@ impl Admission {
     }
 
     /// Returns the app's one account, whatever connection it is on, with `quota` in force.
-    /// A new account starts with `debt`, given with the current time.
+    /// A new account continues `history`, if this validator knew the app before.
     pub fn open_account(
         &self,
         grant: AppGrant,
         quota: Quota,
-        debt: Option<(Debt, Timestamp)>,
+        history: Option<AccountHistory>,
     ) -> Arc<AppAccount> {
         let mut accounts = self.accounts.lock();
         let account = accounts.entry(grant.app_id).or_insert_with(|| {
             let account = AppAccount::new(grant, self.started_at.elapsed(), self.retention);
-            if let Some((debt, time)) = debt {
-                account.restore_debt(debt, time);
+            if let Some(history) = history {
+                account.restore_history(history);
             }
             Arc::new(account)
         });

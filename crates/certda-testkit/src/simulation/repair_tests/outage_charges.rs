@@ -83,12 +83,17 @@ async fn certified_proposals_that_a_liar_replays_during_a_partition_cause_no_deb
 
 /// For 50 s the app reached only the liar, so these proposals have no certificate. Returns whether
 /// `TARGET` votes for the app after their replay.
-async fn replay_uncertified_proposals(is_connected: bool) -> bool {
+async fn replay_uncertified_proposals(is_connected: bool, restarts: bool) -> bool {
     let (world, app) = start_with_app(is_connected).await;
     let mut proposals = Vec::new();
     for draft in app.create_chain(None, 50, 1.0) {
         proposals.push((app.sign_blob(&draft, world.read_true_time()), draft));
         sleep(Duration::from_secs(1)).await;
+    }
+    if restarts {
+        restart_target(&world);
+        sleep(Duration::from_secs(3)).await;
+        assert!(get_status(&world).is_some_and(|own| own.state != ValidatorState::CatchingUp));
     }
     let liar = connect_liar(&world);
     for (body, draft) in &proposals {
@@ -103,14 +108,19 @@ async fn replay_uncertified_proposals(is_connected: bool) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn uncertified_proposals_that_a_liar_replays_cause_no_debt() {
-    assert!(replay_uncertified_proposals(true).await);
+    assert!(replay_uncertified_proposals(true, false).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn uncertified_proposals_that_a_liar_replays_after_a_restart_cause_no_debt() {
+    assert!(replay_uncertified_proposals(true, true).await);
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: a new account has no unused quota")]
 async fn known_issue_uncertified_proposals_from_before_the_first_connection_cause_debt() {
     assert!(
-        replay_uncertified_proposals(false).await,
+        replay_uncertified_proposals(false, false).await,
         "known issue: a new account has no unused quota"
     );
 }
