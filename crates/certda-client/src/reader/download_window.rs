@@ -1,10 +1,10 @@
 //! Bounds the bytes that all replays of one reader have requested by those that arrived in the last
 //! second. So the read-ahead starts at one block, doubles with each round trip, and ends at a queue of
-//! one second on any link.
+//! one second on any link. A fetch that other fetches did not delay shows that the round trip is the
+//! limit and not the link, so its bytes count several times.
 
 use crate::Client;
 use parking_lot::Mutex;
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Notify;
@@ -17,6 +17,10 @@ const RATE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const MAX_IDLE_BYTES: u64 = 64 << 10;
 /// So that the others keep the link busy while one fetch waits for its last response.
 const FETCHES_PER_WINDOW: usize = 4;
+/// A fetch that started behind others is undelayed within this multiple of the shortest fetch.
+const MAX_UNDELAYED_FACTOR: f64 = 1.5;
+/// Its bytes count this many times, and for its own duration if that exceeds `RATE_INTERVAL`.
+const UNDELAYED_GAIN: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct DownloadWindow {
@@ -29,20 +33,20 @@ pub(crate) struct DownloadWindow {
 #[derive(Default)]
 struct State {
     requested_bytes: usize,
-    /// The end and the bytes of recent fetches, oldest first, and the sum of those bytes.
-    deliveries: VecDeque<(Instant, usize)>,
-    delivered_bytes: usize,
+    /// Until when each recent fetch counts, and with how many bytes.
+    deliveries: Vec<(Instant, usize)>,
+    /// Of the fetches since the window was last unused.
+    min_duration: Option<Duration>,
 }
 
 impl State {
     fn update_window_bytes(&mut self) -> usize {
-        while let Some(&(delivered_at, byte_count)) = self.deliveries.front()
-            && delivered_at.elapsed() > RATE_INTERVAL
-        {
-            self.deliveries.pop_front();
-            self.delivered_bytes -= byte_count;
-        }
-        self.delivered_bytes
+        let now = Instant::now();
+        self.deliveries.retain(|(expires_at, _)| now <= *expires_at);
+        self.deliveries
+            .iter()
+            .map(|(_, byte_count)| byte_count)
+            .sum()
     }
 }
 
@@ -71,10 +75,17 @@ impl DownloadWindow {
                 break;
             }
         }
-        self.state.lock().requested_bytes += byte_count;
+        let mut state = self.state.lock();
+        let is_behind_others = state.requested_bytes > 0;
+        if !is_behind_others && state.update_window_bytes() == 0 {
+            state.min_duration = None;
+        }
+        state.requested_bytes += byte_count;
         DownloadPermit {
             window: self.clone(),
             byte_count,
+            started_at: Instant::now(),
+            is_behind_others,
         }
     }
 
@@ -92,13 +103,25 @@ pub(crate) fn count_received_bytes(client: &Client) -> u64 {
 pub(crate) struct DownloadPermit {
     window: Arc<DownloadWindow>,
     byte_count: usize,
+    started_at: Instant,
+    is_behind_others: bool,
 }
 
 impl DownloadPermit {
     pub fn record_delivery(self, byte_count: usize) {
-        let mut state = self.window.state.lock();
-        state.deliveries.push_back((Instant::now(), byte_count));
-        state.delivered_bytes += byte_count;
+        if byte_count == 0 {
+            return;
+        }
+        let (mut state, duration) = (self.window.state.lock(), self.started_at.elapsed());
+        let is_undelayed = self.is_behind_others
+            && (state.min_duration)
+                .is_some_and(|min| duration <= min.mul_f64(MAX_UNDELAYED_FACTOR));
+        state.min_duration = Some(duration.min(state.min_duration.unwrap_or(duration)));
+        let (lifetime, gain) = match is_undelayed {
+            true => (RATE_INTERVAL.max(duration), UNDELAYED_GAIN),
+            false => (RATE_INTERVAL, 1),
+        };
+        (state.deliveries).push((Instant::now() + lifetime, byte_count * gain));
     }
 }
 

@@ -403,7 +403,10 @@ impl<'a> Fetch<'a> {
             false if self.hedge_timer.is_deadline_at_risk() => {
                 hedge_at.min(call.sent_at + MAX_HEDGE_DELAY)
             }
-            false => hedge_at,
+            false => (self
+                .hedge_timer
+                .compute_replacement_time(call.sent_at, &call.progress))
+            .map_or(hedge_at, |replace_at| replace_at.min(hedge_at)),
             true if self.calls.len() <= max_faulty => hedge_at + self.attempt.straggler_timeout,
             true => hedge_at + self.attempt.straggler_timeout * SLOW_LINK_TIMEOUT_FACTOR,
         }

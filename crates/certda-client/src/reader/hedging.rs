@@ -5,6 +5,8 @@
 //! The latencies up to then are therefore at most a correct validator's, and bound the wait for the rest.
 //! The rate up to then is the link's. While the rest keep it, the link is full: it starves some
 //! connections for many seconds, and a further request would gain nothing.
+//! A lasting loss of rate shows that the rest are limited elsewhere. Then a request is late below half of
+//! the median response's rate. So are its replacements, as long as one of them shows that the link allows more.
 //! If the rest together are too slow for the deadline, further requests can lose nothing, so no rate
 //! excuses a delay any more.
 
@@ -18,6 +20,11 @@ const MIN_PROGRESS_BYTES: u64 = 1 << 10;
 const RATE_INTERVAL: Duration = Duration::from_millis(500);
 /// The link counts as full while the rate is above this fraction of the measured one.
 const FULL_LINK_FRACTION: f64 = 0.5;
+/// It has spare capacity if the mean rate of the rest is below this fraction. It still has while one
+/// request reaches this fraction of the median response's rate.
+const SPARE_CAPACITY_FRACTION: f64 = 0.75;
+/// That mean needs two intervals, and the median latency divided by this, to outlast retransmission timeouts.
+const SPARE_CAPACITY_LATENCY_DIVISOR: u32 = 4;
 /// A full link with less than this for each of `k` connections can starve one before its first byte.
 const MIN_CONNECTION_BYTES_PER_SECOND: f64 = 128e3;
 /// A request may take this multiple of the median latency, whatever its validator has sent.
@@ -25,6 +32,8 @@ const MEDIAN_LATENCY_FACTOR: u32 = 3;
 /// Beyond that, it is late once its validator's rate is below this fraction of the median response's.
 /// TCP shares a full link unevenly.
 const MIN_RATE_FRACTION: f64 = 1.0 / 6.0;
+/// The same on a link with spare capacity, which explains no difference.
+const SPARE_CAPACITY_MIN_RATE_FRACTION: f64 = 0.5;
 /// The bytes may be of other responses, so they count up to this multiple of the median response's.
 const MAX_BYTE_RATIO: f64 = 2.0;
 /// No request is awaited for more than this multiple of a correct validator's latency, or for
@@ -80,8 +89,12 @@ pub(super) struct HedgeTimer {
     /// and `total_bytes` then.
     rest_start: Option<(Instant, u64)>,
     interval_bytes: u64,
+    /// The most that one request has added to `interval_bytes` at once.
+    max_request_bytes: u64,
     interval_start: Instant,
     is_link_full: bool,
+    had_spare_capacity: bool,
+    has_spare_capacity: bool,
     is_deadline_at_risk: bool,
     /// Whether more than `f` validators have a request that is not late.
     pub is_correct_validator_awaited: bool,
@@ -99,8 +112,11 @@ impl HedgeTimer {
             total_bytes: 0,
             rest_start: None,
             interval_bytes: 0,
+            max_request_bytes: 0,
             interval_start: Instant::now(),
             is_link_full: false,
+            had_spare_capacity: false,
+            has_spare_capacity: false,
             is_deadline_at_risk: false,
             is_correct_validator_awaited: false,
         }
@@ -121,6 +137,7 @@ impl HedgeTimer {
 
     pub fn record_bytes(&mut self, byte_count: u64) {
         self.interval_bytes += byte_count;
+        self.max_request_bytes = self.max_request_bytes.max(byte_count);
     }
 
     /// Follows `record_bytes` for every awaited request.
@@ -136,10 +153,61 @@ impl HedgeTimer {
             self.rest_start.get_or_insert((now, self.total_bytes));
             self.is_deadline_at_risk |= self.is_rest_too_slow(now, deadline);
         }
-        let expected_bytes =
-            self.measured_bytes as f64 * duration.div_duration_f64(self.measured_duration);
-        self.is_link_full =
-            self.measured_bytes > 0 && byte_count as f64 > expected_bytes * FULL_LINK_FRACTION;
+        self.has_spare_capacity = self.has_rest_lost_rate(now)
+            || (self.had_spare_capacity && self.has_fast_request(duration));
+        self.had_spare_capacity |= self.has_spare_capacity;
+        self.max_request_bytes = 0;
+        self.is_link_full = self.measured_bytes > 0
+            && !self.has_spare_capacity
+            && byte_count as f64 > self.compute_expected_bytes(duration) * FULL_LINK_FRACTION;
+    }
+
+    /// What the link carries in `duration` at the measured rate.
+    fn compute_expected_bytes(&self, duration: Duration) -> f64 {
+        self.measured_bytes as f64 * duration.div_duration_f64(self.measured_duration)
+    }
+
+    fn get_median_sample(&self) -> Option<(Duration, u64)> {
+        self.samples.get(self.samples.len() / 2).copied()
+    }
+
+    /// On a full link, the rest take over the share of those that have finished.
+    fn has_rest_lost_rate(&self, now: Instant) -> bool {
+        let (Some((started_at, initial_bytes)), Some((latency, _))) =
+            (self.rest_start, self.get_median_sample())
+        else {
+            return false;
+        };
+        let (duration, byte_count) = (now - started_at, self.total_bytes - initial_bytes);
+        self.measured_bytes > 0
+            && duration >= (2 * RATE_INTERVAL).max(latency / SPARE_CAPACITY_LATENCY_DIVISOR)
+            && (byte_count as f64) < self.compute_expected_bytes(duration) * SPARE_CAPACITY_FRACTION
+    }
+
+    /// `duration` is the interval's.
+    fn has_fast_request(&self, duration: Duration) -> bool {
+        self.get_median_sample()
+            .is_some_and(|(latency, byte_count)| {
+                let expected_bytes = byte_count as f64 * duration.div_duration_f64(latency);
+                self.max_request_bytes as f64 >= expected_bytes * SPARE_CAPACITY_FRACTION
+            })
+    }
+
+    /// When spare capacity makes a request late without further progress, if it does. One with over
+    /// half of its bytes is late only once a new request would finish sooner.
+    pub fn compute_replacement_time(
+        &self,
+        sent_at: Instant,
+        progress: &Progress,
+    ) -> Option<Instant> {
+        let (latency, byte_count) = self
+            .get_median_sample()
+            .filter(|_| self.has_spare_capacity)?;
+        let byte_ratio = progress.received_bytes as f64 / byte_count.max(1) as f64;
+        let factor = byte_ratio / SPARE_CAPACITY_MIN_RATE_FRACTION.min(1.0 - byte_ratio);
+        (0.0..f64::from(CORRECT_LATENCY_FACTOR))
+            .contains(&factor)
+            .then(|| sent_at + latency.mul_f64(factor).max(MAX_HEDGE_DELAY))
     }
 
     pub fn record_response(&mut self, latency: Duration, progress: &Progress) {
@@ -172,8 +240,8 @@ impl HedgeTimer {
     /// Whether the `f` or fewer awaited validators would miss `deadline` at their combined rate, while
     /// a correct one can still meet it.
     fn is_rest_too_slow(&self, now: Instant, deadline: Instant) -> bool {
-        let (Some((started_at, initial_bytes)), Some(&(latency, response_bytes))) =
-            (self.rest_start, self.samples.get(self.samples.len() / 2))
+        let (Some((started_at, initial_bytes)), Some((latency, response_bytes))) =
+            (self.rest_start, self.get_median_sample())
         else {
             return false;
         };
@@ -193,7 +261,7 @@ impl HedgeTimer {
     }
 
     fn compute_peer_delay(&self, progress: &Progress) -> Option<Duration> {
-        let &(latency, byte_count) = self.samples.get(self.samples.len() / 2)?;
+        let (latency, byte_count) = self.get_median_sample()?;
         let byte_ratio = progress.received_bytes as f64 / byte_count.max(1) as f64;
         let rate_delay = latency.mul_f64(byte_ratio.min(MAX_BYTE_RATIO) / MIN_RATE_FRACTION);
         // A measured link that is not full explains no delay.

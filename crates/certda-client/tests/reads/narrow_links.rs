@@ -193,8 +193,12 @@ async fn an_availability_audit_counts_the_holders_that_share_a_narrow_link() {
 }
 
 /// The validators' uplinks are the limit: a fragment takes 8 s, and `slow_seconds` from `f` of them.
-/// Returns the longest of four reads, each with other slow validators.
-async fn measure_reads_from_slow_validators(validator_count: u8, slow_seconds: f64) -> Duration {
+/// Their indexes are `stride` apart. Returns the longest of four reads, each with other slow validators.
+async fn measure_reads_from_slow_validators(
+    validator_count: u8,
+    stride: u16,
+    slow_seconds: f64,
+) -> Duration {
     const SIZE: u32 = 8 << 20;
     let network = ScriptedNetwork::new(validator_count);
     let validator_count = u16::from(validator_count);
@@ -204,7 +208,7 @@ async fn measure_reads_from_slow_validators(validator_count: u8, slow_seconds: f
     let (link, mut max_duration) = (start_link(&network, 1000.0 * MEGABIT), Duration::ZERO);
     for first_slow_index in (0..4).map(|quarter| quarter * validator_count / 4) {
         for offset in 0..validator_count {
-            let seconds = if offset < max_faulty {
+            let seconds = if offset % stride == 0 && offset / stride < max_faulty {
                 slow_seconds
             } else {
                 8.0
@@ -224,7 +228,7 @@ async fn measure_reads_from_slow_validators(validator_count: u8, slow_seconds: f
 #[tokio::test(start_paused = true)]
 async fn slow_validators_are_replaced_before_they_make_a_read_time_out() {
     for validator_count in [4, 16, 100] {
-        let duration = measure_reads_from_slow_validators(validator_count, 36.0).await;
+        let duration = measure_reads_from_slow_validators(validator_count, 1, 36.0).await;
         assert!(
             duration < Duration::from_secs(25),
             "{validator_count} validators: {duration:?}"
@@ -233,19 +237,62 @@ async fn slow_validators_are_replaced_before_they_make_a_read_time_out() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: slow validators are awaited while they meet the deadline")]
-async fn known_issue_slow_validators_at_most_double_a_large_read() {
-    let duration = measure_reads_from_slow_validators(4, 28.0).await;
+async fn slow_validators_at_most_double_a_large_read() {
+    for validator_count in [4, 7, 16] {
+        let duration = measure_reads_from_slow_validators(validator_count, 1, 28.0).await;
+        assert!(
+            duration < Duration::from_secs(20),
+            "{validator_count} validators: {duration:?}"
+        );
+    }
+}
+
+/// A third of the replacements are slow too, and take another 2 s to detect.
+#[tokio::test(start_paused = true)]
+async fn slow_replacements_of_slow_validators_are_replaced() {
+    for validator_count in [16, 100] {
+        let duration = measure_reads_from_slow_validators(validator_count, 3, 28.0).await;
+        assert!(
+            duration < Duration::from_secs(24),
+            "{validator_count} validators: {duration:?}"
+        );
+    }
+}
+
+/// With 33 of the 34 requests slow, the rate falls too little when the other one ends.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: slow validators pass for a full link")]
+async fn known_issue_slow_validators_with_nearly_all_requests_at_most_double_a_large_read() {
+    let duration = measure_reads_from_slow_validators(100, 1, 28.0).await;
     assert!(
         duration < Duration::from_secs(20),
-        "known issue: slow validators are awaited while they meet the deadline: {duration:?}"
+        "known issue: slow validators pass for a full link: {duration:?}"
     );
+}
+
+/// A window that overshoots would leave requests silent for so long that they are repeated.
+#[tokio::test(start_paused = true)]
+async fn a_distant_replay_downloads_each_block_once_through_a_narrow_link() {
+    for (round_trip_ms, block_count, block_bytes) in [
+        (300, 60, 512 << 10),
+        (600, 400, 64 << 10),
+        (1200, 60, 512 << 10),
+    ] {
+        let network = ScriptedNetwork::new(7);
+        let app_id = create_chain(&network, block_count, block_bytes);
+        let round_trip = Duration::from_millis(round_trip_ms);
+        network.set_behavior(0..7, Behavior::Distant { round_trip });
+        let link = start_link(&network, 10.0 * MEGABIT);
+        let auditor = Auditor::new(create_reader_with_default_timeout(&network), 6);
+        assert_eq!(count_blocks(auditor, app_id).await, block_count);
+        let download_ratio = link.count_requested_bytes() / (block_count * block_bytes) as f64;
+        assert!(download_ratio <= 1.2, "{round_trip:?}: {download_ratio}");
+    }
 }
 
 /// The auditor's buffer holds the whole chain.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the read-ahead stays small with round trips above 1 s")]
-async fn known_issue_a_replay_reads_far_ahead_of_validators_that_answer_late() {
+async fn a_replay_reads_far_ahead_of_validators_that_answer_late() {
     const BLOCK_COUNT: usize = 600;
     let network = ScriptedNetwork::new(4);
     let app_id = create_chain(&network, BLOCK_COUNT, 16 << 10);
@@ -259,8 +306,5 @@ async fn known_issue_a_replay_reads_far_ahead_of_validators_that_answer_late() {
         BLOCK_COUNT
     );
     let duration = started_at.elapsed();
-    assert!(
-        duration < 20 * round_trip,
-        "known issue: the read-ahead stays small with round trips above 1 s: {duration:?}"
-    );
+    assert!(duration < 20 * round_trip, "{duration:?}");
 }
