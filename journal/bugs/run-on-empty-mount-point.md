@@ -15,11 +15,23 @@ A start on a directory with an earlier time is a lock loss. An ordinary start re
 
 **Cost.** Two syncs for each recovery. The systemd unit has a second state directory, because it cannot write beside the key.
 
-**What remains.** Nothing is recorded if the file cannot be written, as in a container with a read-only configuration, and nothing is found on another host. A directory whose own last recovery had a clock far ahead hides a later one.
-A fix for those is possible, and was not built: a recovering validator would sign a counter, 2f + 1 peers would store it, and each restart would ask its 2f peers for it.
+## Another host, or no writable file
 
-**Independent review: agreed** that the rest is open and has a fix. Any 2f and 2f + 1 of the 3f peers share a correct one, and only the validator can sign its counter.
-On one host, a container needs no protocol, only a second volume for `recovery_file`. The review also found that [a full disk under that file blocked a recovery](full-disk-blocks-recovery-file.md).
+That file shows nothing on another host, or with a read-only configuration. So the peers now keep the same evidence. At the end of its full pass, a validator signs a
+*recovery notice* with its identity key, stores it, and votes only after 2f + 1 peers have synced it. The first page of each catch-up answer lists the latest notice of each validator.
+A validator that sees a notice of its own above the one in its directory has lost its locks.
 
-**Tests.** `a_return_from_an_empty_mount_point_or_a_copy_is_a_loss_if_that_may_have_voted`, `an_outdated_or_damaged_recovery_file_is_no_loss`, and
-`known_issue_a_return_from_an_empty_mount_point_is_a_loss_without_a_writable_recovery_file`.
+- Any 2f and 2f + 1 of the 3f peers share a correct one, so each restart sees the latest notice before it votes.
+- A peer that has lost its disk answers nobody until its own full pass has restored the notices.
+- Only the validator can sign, so a liar causes no lock loss. Notices of earlier keys are dropped, since those keys may leak.
+- The number is at least the clock in milliseconds. With a plain counter, a liar could keep the notice of an interrupted recovery, and later show it to a directory whose counter is lower.
+- A forced recovery has no quorum. It signs a notice for its own directory only, so that its next start is no lock loss.
+
+**Cost.** One more round trip for each recovery, and two syncs on each peer. A recovery now needs 2f + 1 peers that can write a small file, for which a full disk frees its reserve.
+
+**What remains.** Only `recovery_file` records a forced recovery. The compose example now has a volume for it.
+A key rotation ends the notices, but it also erases the previous key, without which a directory from before the rotation is a lock loss. An operator who restores that key too must pass `--recover`.
+An independent review also found that [a full disk under that file blocked a recovery](full-disk-blocks-recovery-file.md).
+
+**Tests.** `a_return_from_an_empty_mount_point_or_a_copy_is_a_loss_if_that_may_have_voted` and `an_outdated_or_damaged_recovery_file_is_no_loss` cover the file.
+`a_return_from_an_empty_mount_point_is_a_lock_loss_although_all_peers_have_replaced_their_disks`, `a_return_from_a_directory_that_never_voted_is_no_lock_loss` and `a_forged_recovery_notice_is_no_lock_loss` cover the notices.

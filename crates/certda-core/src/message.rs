@@ -6,8 +6,8 @@ use crate::{
     BlobHeader, BlobId, BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateClaim,
     CertificateCopy, CertificateKey, CertifiedAmendment, Codec, Completion, Delegation, Draft,
     DraftId, Ed25519PublicKey, Epoch, Fragment, HeadChanges, HeadQuery, Intent, Intents, Mark,
-    PreparedAmendment, Proposal, Refusal, Reservation, RoundPromise, SignatureHint, StateHeader,
-    Subject, Timestamp, ValidatorStatus, Vote, WriterRound,
+    PreparedAmendment, Proposal, RecoveryNotice, Refusal, Reservation, RoundPromise, SignatureHint,
+    StateHeader, Subject, Timestamp, ValidatorStatus, Vote, WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -220,6 +220,8 @@ pub enum Request {
     },
     /// `Reservation`, once this one or a higher one is synced. Needs a validator's authentication.
     ExchangeReservation(Option<Reservation>),
+    /// `Done` once this notice of the sender, or a later one, is synced. Needs a validator's authentication.
+    StoreRecoveryNotice(RecoveryNotice),
 }
 
 impl Request {
@@ -280,9 +282,11 @@ pub enum Response {
         upgraded_at: Timestamp,
         /// That of the lock which `GetAmendmentLock` returns.
         lock_attempt: Option<Timestamp>,
-        reservation: Option<Reservation>,
+        reservation: Option<Box<Reservation>>,
         /// The apps of `page` for which this answer does not count (H6).
         suspended_app_ids: List<AppId>,
+        /// The latest one of each validator. Only in the first page of `CatchUp`.
+        recovery_notices: List<RecoveryNotice>,
     },
     AppSummaries(AppSummariesPage),
     Amendments(List<CertifiedAmendment>),

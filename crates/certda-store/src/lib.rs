@@ -26,6 +26,7 @@ mod phase;
 mod probe;
 mod reads;
 mod recovery_file;
+mod recovery_notices;
 mod relocation;
 mod replay;
 mod reserve_file;

@@ -268,6 +268,18 @@ impl Validator {
                 }
                 sleep(round_pause).await;
             }
+            loop {
+                match self.announce_recovery().await {
+                    Ok(true) => break,
+                    Ok(false) => {
+                        tracing::warn!("too few peers have stored the notice of this recovery")
+                    }
+                    Err(refusal) => {
+                        tracing::warn!(%refusal, "cannot store the notice of this recovery")
+                    }
+                }
+                sleep(MAX_RECOVERY_ROUND_PAUSE).await;
+            }
             while let Err(refusal) = self.finish_recovery(&suspended_app_ids).await {
                 tracing::warn!(%refusal, "cannot record the end of the full pass");
                 sleep(MAX_FULL_PASS_ROUND_PAUSE).await;

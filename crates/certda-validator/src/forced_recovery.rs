@@ -98,6 +98,8 @@ impl Validator {
         if !unanswered.await.is_empty() || self.network.epoch() != epoch {
             return Err(ForcedRecoveryError::PeersChanged);
         }
+        // Otherwise the next start would take the notice of an earlier recovery for a lock loss.
+        self.create_recovery_notice().await?;
         self.finish_recovery(&BTreeSet::new()).await?;
         Ok(survivors.into_keys().collect())
     }

@@ -46,6 +46,7 @@ mod peers;
 mod process;
 mod promises;
 mod reads;
+mod recovery_notices;
 mod repair;
 mod scrubber;
 mod session;

@@ -126,10 +126,18 @@ impl Validator {
                 intents,
                 upgraded_at,
                 suspended_app_ids,
+                recovery_notices,
                 lock_attempt,
                 reservation,
             } => {
-                (self.merge_agreement(peer, page.boot_id, lock_attempt, reservation)).await?;
+                (self.merge_agreement(
+                    peer,
+                    page.boot_id,
+                    lock_attempt,
+                    reservation.map(|own| *own),
+                ))
+                .await?;
+                self.merge_recovery_notices(&recovery_notices.0).await?;
                 self.upgrade_time.record_report(peer, upgraded_at);
                 for ((_, state), intents) in page.apps.0.iter_mut().zip(intents.0) {
                     state.intents = intents;

@@ -193,9 +193,10 @@ impl Validator {
                 page,
                 intents: List(intents),
                 suspended_app_ids: List(suspended_app_ids),
+                recovery_notices: List(Vec::new()),
                 upgraded_at: self.upgrade_time.get_timestamp(),
                 lock_attempt: self.get_lock_attempt(),
-                reservation: self.get_reservation(),
+                reservation: self.get_reservation().map(Box::new),
             },
             false => Response::Apps(page),
         }
@@ -203,7 +204,17 @@ impl Validator {
 
     pub(crate) fn answer_catch_up(&self, after: Option<AppId>) -> Result<Response, Refusal> {
         self.check_has_locks()?;
-        Ok(self.list_apps(after, true))
+        let mut response = self.list_apps(after, true);
+        if let (
+            None,
+            Response::AppsWithIntents {
+                recovery_notices, ..
+            },
+        ) = (after, &mut response)
+        {
+            recovery_notices.0 = self.list_recovery_notices();
+        }
+        Ok(response)
     }
 
     pub(crate) fn read_selected_apps(&self, app_ids: &[AppId]) -> Result<Response, Refusal> {

@@ -15,6 +15,7 @@ use crate::grant_sync::GrantDigestCache;
 use crate::link_monitor::LinkMonitor;
 use crate::log::Log;
 use crate::metrics::Metrics;
+use crate::recovery_notices::RecoveryNotices;
 use crate::repair::Repair;
 use crate::status::Health;
 use crate::subscriptions::Subscriptions;
@@ -99,6 +100,7 @@ pub struct Validator {
     pub(crate) subscriptions: Subscriptions,
     pub(crate) catch_up: watch::Sender<CatchUpStatus>,
     pub(crate) upgrade_time: UpgradeTime,
+    pub(crate) recovery_notices: RecoveryNotices,
     pub(crate) completion: CompletionState,
     pub(crate) repair: Repair,
     pub(crate) expiry: Expiry,
@@ -196,6 +198,7 @@ impl Validator {
                 store.get_upgrade_time(),
                 environment.now() + network.parameters().clock_allowance,
             ),
+            recovery_notices: RecoveryNotices::new(store.read_recovery_notices()?),
             completion: CompletionState::new(network.thresholds()),
             repair: Repair::new(network.thresholds(), &limits),
             expiry: Expiry::new(&store)?,

@@ -10,6 +10,12 @@ const FEED_CURSOR: FeedCursor = FeedCursor {
     listing_end: 2,
 };
 
+const RECOVERY_NOTICE: RecoveryNotice = RecoveryNotice {
+    identity_key: Ed25519PublicKey([0xe8; 32]),
+    number: 9,
+    signature: Ed25519Signature([0xe9; 64]),
+};
+
 pub fn list_requests() -> Vec<Request> {
     let blob_ids = || List(vec![BLOB_ID, PROOF_BLOB_ID]);
     let [blob_body, state_body] = list_proposal_bodies();
@@ -203,6 +209,7 @@ pub fn list_requests() -> Vec<Request> {
             previous: Some(create_reservation()),
         },
         Request::ExchangeReservation(Some(create_reservation())),
+        Request::StoreRecoveryNotice(RECOVERY_NOTICE),
     ]
 }
 
@@ -272,6 +279,7 @@ pub fn list_responses() -> Vec<Response> {
             mark_age_ms: Some(1500),
         })),
         Response::AppsWithIntents {
+            recovery_notices: List(vec![RECOVERY_NOTICE]),
             page: AppsPage {
                 boot_id: BOOT_ID,
                 apps: List(vec![(APP_ID, AppState::EMPTY)]),
@@ -281,7 +289,7 @@ pub fn list_responses() -> Vec<Response> {
             intents: List(vec![create_intents()]),
             upgraded_at: TIMESTAMP,
             lock_attempt: Some(LATER_TIMESTAMP),
-            reservation: Some(create_reservation()),
+            reservation: Some(Box::new(create_reservation())),
             suspended_app_ids: List(vec![APP_ID]),
         },
         Response::AppSummaries(AppSummariesPage {

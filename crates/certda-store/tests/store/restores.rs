@@ -157,13 +157,6 @@ fn an_outdated_or_damaged_recovery_file_is_no_loss() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no lock loss")]
-fn known_issue_a_return_from_an_empty_mount_point_is_a_loss_without_a_writable_recovery_file() {
-    let is_loss = Directory::new().is_return_a_loss("missing/recovery", "mkdir data", true);
-    assert!(is_loss, "known issue: no lock loss");
-}
-
-#[test]
 fn a_change_of_metadata_is_a_loss_only_without_statx_and_a_reservation() {
     for (script, has_new_change_time) in [
         ("chgrp -R $(id -g) data", true),

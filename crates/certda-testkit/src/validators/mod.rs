@@ -222,6 +222,7 @@ pub(crate) fn omit_intents(page: AppsPage) -> Response {
     let intents = List(vec![Intents::EMPTY; page.apps.0.len()]);
     let upgraded_at = certda_core::Timestamp(u64::MAX);
     Response::AppsWithIntents {
+        recovery_notices: List(Vec::new()),
         page,
         intents,
         upgraded_at,

@@ -256,6 +256,9 @@ impl ValidatorSession {
                     }
                     Request::GetApproval(id) => Ok(validator.read_approval(id)),
                     Request::ConfirmNextKey(key) => validator.confirm_next_key(peer, key).await,
+                    Request::StoreRecoveryNotice(notice) => {
+                        validator.store_recovery_notice(peer, notice).await
+                    }
                     Request::GetProbeData { byte_count } => {
                         let length = FRAGMENT_LIST_BYTES.min(byte_count as usize);
                         Ok(Response::ProbeData(vec![0; length].into()))

@@ -254,6 +254,7 @@ fn report_invented_app(cluster: &Cluster) {
         is_current: true,
     };
     let response = Response::AppsWithIntents {
+        recovery_notices: List(Vec::new()),
         page,
         intents: List(vec![Intents::EMPTY]),
         upgraded_at: Timestamp(0),

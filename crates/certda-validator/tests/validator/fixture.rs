@@ -182,6 +182,7 @@ impl Transport for Host {
                 apps.retain(|(app_id, _)| Some(*app_id) > *after);
             }
             Request::CatchUpApps { app_ids } => apps.retain(|(id, _)| app_ids.0.contains(id)),
+            Request::StoreRecoveryNotice(_) => return ready(Ok(Response::Done)).boxed(),
             _ => return pending().boxed(),
         }
         if let Request::ListAppSummaries { .. } = request {
@@ -209,6 +210,7 @@ impl Transport for Host {
         };
         let upgraded_at = Timestamp(0);
         ready(Ok(Response::AppsWithIntents {
+            recovery_notices: List(Vec::new()),
             page,
             intents,
             upgraded_at,

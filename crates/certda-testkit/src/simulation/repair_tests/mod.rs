@@ -44,6 +44,7 @@ mod repeating_apps;
 mod replaced_disks;
 mod replacements;
 mod retention_changes;
+mod returned_disks;
 mod returning_apps;
 mod revocations;
 mod saturation;

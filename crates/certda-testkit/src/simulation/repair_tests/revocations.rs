@@ -66,6 +66,7 @@ pub(super) async fn script_accomplice(app: &ScriptedApp, proposals: &[&ProposalB
     script_responses(&app.world, LIAR, move |request| match request {
         Request::GetClaim { .. } => Some(create_claim(Some(Timestamp(u64::MAX)))),
         Request::CatchUp { .. } => Some(Response::AppsWithIntents {
+            recovery_notices: List(Vec::new()),
             page: page.clone(),
             intents: List(vec![Intents::EMPTY]),
             upgraded_at: Timestamp(0),
