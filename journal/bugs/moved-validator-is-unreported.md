@@ -10,10 +10,11 @@ With one more validator down, writes failed while `certda status` with the new f
 | Observation | Report |
 |---|---|
 | A peer sent a request between two failed queries | A `warning` with its index and the address that was tried |
-| More than f peers answered, and sent nothing for longer than two of their slowest rounds | A `warning`, and `accepts_writes` is `false` |
+| More than f peers answered, and sent nothing for two rounds and 15 s | A `warning`, and `accepts_writes` is `false` |
 
-A peer's round is slowest if f liars each hold a query until its timeout. That bound keeps liars from making a correct validator report `false`. It costs time: by calculation
-the second report takes about 40 s with 4 validators, and 10 minutes with 100. The first takes two or three rounds, which is at most 3 minutes.
+The monitor first awaited each query in turn, in a new order for each round. So f liars could stretch a round by their timeouts, and the second report had to wait for 10 minutes with 100 validators.
+An independent review showed that this was avoidable. The queries now overlap, so a correct peer sends one in each round whatever the liars do.
+By calculation the second report comes about 35 s after a start with 4 validators, and 3.5 minutes with 100. The first takes two or three rounds, which is at most 3 minutes.
 An error now prints details only with the index of the validator that they belong to.
 
 | Option, not built | Why not |
@@ -24,8 +25,9 @@ An error now prints details only with the index of the validator that they belon
 
 **What remains.** `accepts_writes` is `false` although a writer with the new file gets the vote. An old address in a writer's file alone shows only to that writer, and to `certda status` with its file.
 
-**Review.** An independent review agrees that no single `accepts_writes` is right for two different files, but not that the detection must be this slow.
-Liars delay a peer's round only because its clock monitor awaits each query in turn. With concurrent queries, the bound would be 5 rounds at 100 validators instead of 10. That was not built,
-and `known_issue_an_unreachable_validator_is_detected_as_soon_in_a_large_network` shows it.
+A fixed order of the queries would save one round, and met the limit of a minute with 13 validators. It was not kept, since it shifts the simulation's random choices,
+and `a_hidden_blob_is_completed_behind_narrow_links_and_with_slow_syncs` then took 40 s instead of 19 s: the validator with the narrow link downloaded the whole blob. That happened at 2 of 7 start times, and needs its own fix.
 
-**Tests.** `a_moved_validator_counts_against_the_quorum_until_its_peers_have_its_address`, `only_a_running_peer_with_one_failed_direction_is_reported`, `silent_liars_do_not_make_a_validator_report_itself_as_unreachable`, `details_are_shown_with_their_own_validator`.
+An independent review agrees that no single `accepts_writes` is right for two different files.
+
+**Tests.** `known_issue_a_moved_validator_reports_within_a_minute_that_it_accepts_no_writes`, `an_unreachable_validator_is_detected_within_four_rounds_in_a_larger_network`, `a_moved_validator_counts_against_the_quorum_until_its_peers_have_its_address`, `only_a_running_peer_with_one_failed_direction_is_reported`, `silent_liars_do_not_make_a_validator_report_itself_as_unreachable`, `details_are_shown_with_their_own_validator`.

@@ -7,8 +7,10 @@ use certda_core::{
     Parameters, Request, Response, Thresholds, Timestamp, ValidatorIndex, check_vote_window,
 };
 use certda_net::CallError;
+use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -20,8 +22,8 @@ const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(2);
 const URGENT_QUERY_INTERVAL: Duration = Duration::from_millis(200);
 /// A smaller difference may come from rounding and from the age of a sample.
 const MEASUREMENT_ERROR: Duration = Duration::from_millis(50);
-/// Covers this validator's own order of queries, and the round trips of a peer's.
-const SPARE_ROUND_COUNT: u128 = 2;
+/// A correct peer's queries are at most two rounds apart. This covers their delays, and a new connection.
+const SILENCE_MARGIN: Duration = PEER_TIMEOUT.saturating_mul(3);
 
 #[derive(Default)]
 pub(crate) struct ClockMonitor {
@@ -76,38 +78,45 @@ fn assess_times(
     }
 }
 
-/// The rounds of `round_duration` within which a correct peer queries this validator. Its queries are
-/// up to two of its own rounds apart, and `f` validators can each hold one until the timeout.
-fn compute_max_silent_rounds(thresholds: Thresholds, round_duration: Duration) -> u32 {
-    let timeouts_ms = thresholds.max_faulty() as u128 * PEER_TIMEOUT.as_millis();
-    let added_rounds = (2 * timeouts_ms).div_ceil(round_duration.as_millis());
-    u32::try_from(2 + added_rounds + SPARE_ROUND_COUNT).unwrap_or(u32::MAX)
-}
-
 impl Validator {
+    /// The queries overlap, so that silent peers delay no other's query.
     pub(crate) async fn run_clock_monitor(self: Arc<Self>) {
-        let mut is_first_round = true;
-        loop {
-            let peers = self.shuffle_peers();
-            let peer_count = u32::try_from(peers.len()).unwrap_or(u32::MAX);
-            let interval = (ROUND_DURATION / peer_count).min(MAX_QUERY_INTERVAL);
-            let max_silent_rounds =
-                compute_max_silent_rounds(self.network.thresholds(), interval * peer_count);
-            for peer in peers {
-                let is_urgent = is_first_round || self.assess_clock().problem.is_some();
-                sleep(if is_urgent {
-                    URGENT_QUERY_INTERVAL
-                } else {
-                    interval
-                })
-                .await;
-                let is_answered = self.sample_peer_clock(peer).await;
-                if !is_urgent {
-                    (self.links).record_query(peer, is_answered, max_silent_rounds);
-                }
-                self.update_agreed_time(self.list_times(self.environment.now()));
+        let peer_count = u32::try_from(self.network.validators().len() - 1).unwrap_or(u32::MAX);
+        let interval = (ROUND_DURATION / peer_count).min(MAX_QUERY_INTERVAL);
+        let (max_silence, mut time) = (2 * interval * peer_count + SILENCE_MARGIN, Duration::ZERO);
+        let query_peer = async |peer, is_urgent: bool, time| {
+            let is_answered = self.sample_peer_clock(peer).await;
+            (self.links).record_query(peer, is_answered, time, max_silence);
+            if !is_urgent {
+                self.links.record_round(peer, is_answered);
             }
-            is_first_round = false;
+            self.update_agreed_time(self.list_times(self.environment.now()));
+            peer
+        };
+        let (mut queries, mut queried_peers) = (FuturesUnordered::new(), BTreeSet::new());
+        let peers = std::iter::repeat_with(|| self.shuffle_peers()).flatten();
+        for (query_index, peer) in (0..).zip(peers) {
+            let is_urgent =
+                query_index < u64::from(peer_count) || self.assess_clock().problem.is_some();
+            let step = if is_urgent {
+                URGENT_QUERY_INTERVAL
+            } else {
+                interval
+            };
+            let mut delay = pin!(sleep(step));
+            time += step;
+            loop {
+                tokio::select! {
+                    biased;
+                    Some(peer) = queries.next() => {
+                        queried_peers.remove(&peer);
+                    }
+                    () = &mut delay => break,
+                }
+            }
+            if queried_peers.insert(peer) {
+                queries.push(query_peer(peer, is_urgent, time));
+            }
         }
     }
 
@@ -196,18 +205,6 @@ mod tests {
                 .filter(|found| found.refuses_proposals)
                 .count(),
         )
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: liars delay the detection")]
-    fn known_issue_an_unreachable_validator_is_detected_as_soon_in_a_large_network() {
-        let [small_count, large_count] = [4, 100].map(|validator_count| {
-            compute_max_silent_rounds(Thresholds::new(validator_count).unwrap(), ROUND_DURATION)
-        });
-        assert_eq!(
-            small_count, large_count,
-            "known issue: liars delay the detection"
-        );
     }
 
     #[test]

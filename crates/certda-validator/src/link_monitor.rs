@@ -6,9 +6,12 @@
 use crate::validator::Validator;
 use certda_core::{Thresholds, ValidatorIndex};
 use parking_lot::Mutex;
+use std::time::Duration;
 
 /// A warning names at most this many peers.
 const MAX_LISTED_PEER_COUNT: usize = 3;
+/// A peer that has sent no request for longer has stopped.
+const MAX_SILENT_ROUND_COUNT: u32 = 3;
 
 pub(crate) struct LinkMonitor {
     /// By validator index.
@@ -19,7 +22,8 @@ pub(crate) struct LinkMonitor {
 #[derive(Default)]
 struct Link {
     rounds_since_request: u32,
-    consecutive_answer_count: u32,
+    /// The monitor's time at the first of the answers since the last request or failure.
+    silent_since: Option<Duration>,
     consecutive_failure_count: u32,
     /// The peer answers queries, and sends no request.
     is_outbound_only: bool,
@@ -37,25 +41,38 @@ impl LinkMonitor {
 
     pub fn record_request(&self, peer: ValidatorIndex) {
         let mut link = self.links[peer.to_usize()].lock();
-        (link.rounds_since_request, link.is_outbound_only) = (0, false);
+        (
+            link.rounds_since_request,
+            link.silent_since,
+            link.is_outbound_only,
+        ) = (0, None, false);
     }
 
-    /// A correct peer that reaches this validator sends a request within `max_silent_rounds`.
-    pub fn record_query(&self, peer: ValidatorIndex, is_answered: bool, max_silent_rounds: u32) {
+    /// A correct peer that reaches this validator sends a request within `max_silence`. `time` is the
+    /// sum of the monitor's intervals, so a pause of this process adds nothing.
+    pub fn record_query(
+        &self,
+        peer: ValidatorIndex,
+        is_answered: bool,
+        time: Duration,
+        max_silence: Duration,
+    ) {
         let mut link = self.links[peer.to_usize()].lock();
-        let silent_rounds = link.rounds_since_request.saturating_add(1);
-        let (answer_count, failure_count) = match is_answered {
-            true => (link.consecutive_answer_count.saturating_add(1), 0),
-            false => (0, link.consecutive_failure_count.saturating_add(1)),
+        link.silent_since = is_answered.then(|| link.silent_since.unwrap_or(time));
+        link.is_outbound_only = (link.silent_since).is_some_and(|since| time > since + max_silence);
+    }
+
+    /// For a query in a round of the full duration.
+    pub fn record_round(&self, peer: ValidatorIndex, is_answered: bool) {
+        let mut link = self.links[peer.to_usize()].lock();
+        link.rounds_since_request = link.rounds_since_request.saturating_add(1);
+        link.consecutive_failure_count = match is_answered {
+            true => 0,
+            false => link.consecutive_failure_count.saturating_add(1),
         };
-        *link = Link {
-            rounds_since_request: silent_rounds,
-            consecutive_answer_count: answer_count,
-            consecutive_failure_count: failure_count,
-            is_outbound_only: silent_rounds.min(answer_count) > max_silent_rounds,
-            // A request between two failures rules out a peer that has only stopped.
-            is_inbound_only: silent_rounds < failure_count && silent_rounds <= max_silent_rounds,
-        };
+        // A request between two failures rules out a peer that has only stopped.
+        link.is_inbound_only = link.rounds_since_request < link.consecutive_failure_count
+            && link.rounds_since_request <= MAX_SILENT_ROUND_COUNT;
     }
 
     /// False once two queries in a row have failed.
@@ -106,16 +123,19 @@ impl Validator {
 mod tests {
     use super::*;
 
-    const MAX_SILENT_ROUNDS: u32 = 3;
+    const MAX_SILENCE: Duration = Duration::from_millis(2500);
 
-    /// `events` has `r` for a request, `a` for an answered query, and `f` for a failed one.
+    /// `events` has `r` for a request, `a` for an answered query, and `f` for a failed one, a second apart.
     /// Returns `is_outbound_only` and `is_inbound_only`.
     fn assess_events(events: &str) -> (bool, bool) {
         let monitor = LinkMonitor::new(Thresholds::new(4).unwrap());
-        for event in events.chars() {
+        for (event, time) in events.chars().zip((0..).map(Duration::from_secs)) {
             match event {
                 'r' => monitor.record_request(ValidatorIndex(1)),
-                _ => monitor.record_query(ValidatorIndex(1), event == 'a', MAX_SILENT_ROUNDS),
+                _ => {
+                    monitor.record_round(ValidatorIndex(1), event == 'a');
+                    monitor.record_query(ValidatorIndex(1), event == 'a', time, MAX_SILENCE);
+                }
             }
         }
         let link = monitor.links[1].lock();
