@@ -24,7 +24,8 @@ So the result lies within the correct copies, although a liar may withhold the m
 
 **Cost.** Up to one `GetStates` for each holder, for a state whose offered copy is not confirmed.
 
-**What remains.** If at most f correct peers deliver a copy within the timeout, f liars can outweigh them. A validator then cannot tell the two groups apart, and refusing the state would suspend its app for good.
+**What remains.** If at most f correct peers deliver a copy within the timeout, f liars can outweigh them. A validator then cannot tell the two groups apart, and refusing the state would suspend its app for good
+(`known_issue_a_single_correct_copy_of_an_expired_head_outweighs_a_forged_one`).
 A peer that has expired a later state answers with that one's timestamp, which widens the range until this validator expires that state too.
 
 **Tests.** `a_new_seat_takes_no_forged_timestamp_for_an_expired_head`, `a_new_seat_takes_no_forged_timestamp_for_an_expired_state_below_the_head`, `a_new_seat_takes_no_forged_timestamp_for_an_expired_state_without_equal_copies`.

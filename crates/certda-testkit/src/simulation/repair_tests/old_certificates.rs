@@ -505,3 +505,58 @@ async fn a_new_seat_takes_no_forged_timestamp_for_an_expired_state_below_the_hea
 async fn a_new_seat_takes_no_forged_timestamp_for_an_expired_state_without_equal_copies() {
     assert_true_expired_timestamps(false).await;
 }
+
+/// `V2` has missed the heads, and hears only `V1` and the liar, whose copies have equal support.
+async fn assert_true_heads_beside_one_correct_peer(delay: Duration) {
+    let retention = Duration::from_secs(10);
+    let world = start_epoch_network(|scenario| {
+        (scenario.byzantine).insert(LIAR, vec![ValidatorBehavior::SignEverything]);
+        (scenario.has_leaked_keys, scenario.has_forged_times) = (true, true);
+        scenario.parameters.retention = Some(retention);
+    })
+    .await;
+    let (seats, mut heads) = ([V0, V1, LIAR], Vec::new());
+    world.cluster.lock().get_node(V2).stop_for(12 * retention);
+    for _ in 0..10 {
+        let app = create_app(&world);
+        let chain = app.create_chain(None, 1, 1.0);
+        let head = app.propose_chain(&chain, &seats).await.remove(0).unwrap();
+        app.submit_certificate(&head, &seats).await;
+        heads.push(head);
+    }
+    sleep(10 * retention).await;
+    make_epoch_old(&world).await;
+    world.cluster.lock().get_node(V0).stop_for(100 * retention);
+    // The liar offers its copies first.
+    world
+        .cluster
+        .lock()
+        .get_node(V1)
+        .stop_for(2 * retention + delay);
+    sleep(20 * retention).await;
+    for head in &heads {
+        let request = Request::GetStates {
+            app_id: head.subject.app_id(),
+            from: 0,
+            count: 0,
+        };
+        let Some(Response::States(answer)) = query_index(&world, V2, request).await else {
+            panic!("validator 2 does not answer");
+        };
+        assert_eq!(
+            answer.app_state.head.unwrap().timestamp,
+            head.timestamp,
+            "known issue: an expired head has a forged timestamp"
+        );
+    }
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "takes a minute, since the liar's offer must win a rare race"]
+#[should_panic(expected = "known issue: an expired head has a forged timestamp")]
+async fn known_issue_a_single_correct_copy_of_an_expired_head_outweighs_a_forged_one() {
+    for step in 0..20 {
+        assert_true_heads_beside_one_correct_peer(Duration::from_millis(300 * step)).await;
+    }
+}

@@ -434,11 +434,13 @@ async fn a_certificate_from_clocks_that_were_ahead_does_not_hide_a_later_epoch()
 #[tokio::test(start_paused = true)]
 async fn a_quorum_without_epoch_files_and_later_certificates_keeps_its_fragments() {
     let world = start_with_retention(SHORT).await;
+    // Deletion advances only from a certificate's timestamp.
+    post_blobs(&world, 1, None).await;
     change_retention(&world, Some(LONG)).await;
     let app = create_app(&world);
-    let chain = app.create_chain(None, 1, 1.0);
-    assert!(app.propose_chain(&chain, &SEATS).await[0].is_some());
-    assert_kept_after_file_loss(world, chain[0].header.blob_id).await;
+    let draft = app.create_draft(None, true);
+    assert!(app.propose_blob(&draft, &SEATS).await.is_some());
+    assert_kept_after_file_loss(world, draft.header.blob_id).await;
 }
 
 /// No validator has the blob. The one of epoch 1 may also have a hidden certificate of epoch 0.
