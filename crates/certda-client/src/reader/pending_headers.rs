@@ -19,7 +19,9 @@ impl Reader {
     }
 
     /// For each header of [`Self::list_pending_headers`], the validators whose answers show a lock on
-    /// it or a head that has reached it. Below `k`, it has a certificate only if a correct signer is silent.
+    /// it. Below `k`, it has a certificate only if a correct signer is silent, or has a head that has reached it.
+    ///
+    /// Heads do not count, since one false head would count for every header below it.
     pub async fn count_pending_signers(
         &self,
         app_id: AppId,
@@ -70,12 +72,12 @@ fn select_possible_headers(
         let (ahead, behind): (Vec<_>, Vec<_>) =
             (answers.iter()).partition(|(_, state)| state.next_sequence() > header.sequence);
         let deniers = behind.iter().filter(|(own, _)| !group.contains_key(*own));
-        let denier_count = deniers.count();
+        let (denier_count, signer_count) = (deniers.count(), group.len());
         let proposals: Vec<Claim<_>> = Vec::from_iter(group);
         let is_possible = ahead.len() < thresholds.quorum()
             && thresholds.validator_count() - denier_count >= thresholds.data_fragment_count()
             && verifier.find_valid_proposal(app_id, &proposals).is_some();
-        is_possible.then_some((header, answers.len() - denier_count))
+        is_possible.then_some((header, signer_count))
     };
     groups.into_iter().filter_map(count_signers).collect()
 }

@@ -117,3 +117,16 @@ async fn list_of_apps_needs_a_quorum_of_validators_that_have_caught_up() {
     let apps = network.create_reader().list_apps().await;
     assert_matches!(apps, Err(ReadError::Unavailable { .. }));
 }
+
+/// `audit check-pending` waits for each header that has `k` signers.
+#[tokio::test(start_paused = true)]
+async fn a_claimed_head_adds_no_signer_to_the_pending_headers_below_it() {
+    let network = ScriptedNetwork::new(4);
+    let key = network.add_app();
+    let headers = network.lock_chain(0..1, &key, 3);
+    let head = network.certify_subject(Subject::State(headers[2]));
+    network.update_validators(3..4, |liar| liar.store_certificate(&head));
+    let reader = network.create_reader();
+    let signer_counts = reader.count_pending_signers(key.app_id()).await.unwrap();
+    assert_eq!(Vec::from_iter(signer_counts.into_values()), [1, 1, 1]);
+}

@@ -131,7 +131,7 @@ struct Batch {
 
 /// The app can add thousands of unreadable blocks, each locked on a single validator, and no other read
 /// may wait for them. So the blobs that a challenge of `submitted` may need come first, then those of
-/// the headers for which `has_signers` holds, and last the others, which need a silent signer to be certified.
+/// the headers for which `has_signers` holds, and last the others, whose correct signers are silent or ahead if they are certified.
 fn split_blobs(
     pending: &BTreeSet<StateHeader>,
     submitted: Option<StateHeader>,
