@@ -12,4 +12,4 @@ A validator deletes later after a downtime. If only the second lookup reached th
 
 **Cost.** None.
 
-**Test.** `an_expired_state_is_pending_only_if_no_certificate_reaches_it` covers the decision. The race itself was checked on processes only, since a test cannot intercept a gateway's reads.
+**Test.** `an_expired_state_is_pending_only_if_no_certificate_reaches_it` covers the decision. `an_expired_block_whose_state_only_a_second_lookup_finds_reads_as_expired` forces the race with relays between a gateway and its validators.

@@ -24,6 +24,7 @@ mod pending_blocks;
 mod range_proofs;
 mod range_turns;
 mod read_budget;
+mod response_relay;
 mod revocation;
 mod runbooks;
 mod sequences;

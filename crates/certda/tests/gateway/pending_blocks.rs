@@ -1,10 +1,11 @@
 //! The blocks that a failed write or an earlier writer left pending, and the memory to finish them.
 
+use crate::response_relay::start_relayed_gateway;
 use crate::support::*;
-use certda_client::Writer;
+use certda_client::{Reader, Writer};
 use certda_core::{
-    AppId, Proposal, ProposalBody, Refusal, Request, StateHeader, StateProposal, StateRoot,
-    ValidatorIndex,
+    AppId, Proposal, ProposalBody, Refusal, Request, Response, StateHeader, StateProposal,
+    StateRoot, ValidatorIndex,
 };
 use certda_gateway::GatewayConfig;
 use certda_net::CallError;
@@ -228,4 +229,51 @@ async fn a_locked_header_that_outlasts_the_retention_reads_as_pending() {
         })
         .await;
     }
+}
+
+/// Validators delete at different times. Here each one's first answer lacks the state, and its later ones have it.
+#[tokio::test]
+async fn an_expired_block_whose_state_only_a_second_lookup_finds_reads_as_expired() {
+    let network = TestNetwork::start_with("--retention 1s");
+    let writer = network.start_gateway("--app-dir apps/app-0").await;
+    let (reader, app_id) = (Reader::new(network.create_client()), &writer.app_ids[0]);
+    let mut states = Vec::new();
+    for sequence in 0..2 {
+        expect_json(writer.put_block(sequence, "block")).await;
+        states.push(
+            reader
+                .get_head(app_id.parse().unwrap())
+                .await
+                .unwrap()
+                .into_inner(),
+        );
+    }
+    wait_until("both blocks to expire", async || {
+        // A validator's expiry time advances with new certificates.
+        expect_bytes(writer.put("/put", "later payload")).await;
+        let response = writer.get("/v1/apps/{app}/blocks/1").send().await;
+        response.unwrap().status() == 410
+    })
+    .await;
+
+    let asked_validators = Mutex::new(BTreeSet::new());
+    let gateway = start_relayed_gateway(&network, move |validator, request, response| {
+        if let (
+            Request::GetStates {
+                from: 0,
+                count: 1..,
+                ..
+            },
+            Response::States(answer),
+        ) = (request, response)
+        {
+            answer.last_expired = None;
+            answer.certificates.0 = match asked_validators.lock().insert(validator) {
+                true => Vec::new(),
+                false => vec![states[0].clone()],
+            };
+        }
+    });
+    let path = format!("/v1/apps/{app_id}/blocks/0");
+    expect_error(gateway.await.get(&path), 410, "expired").await;
 }
