@@ -32,19 +32,33 @@ const MAX_APP_COUNT: usize = 100;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 const RECONNECTION_DELAY: Duration = Duration::from_secs(1);
 const OVERLOAD_RECONNECTION_DELAY: Duration = Duration::from_secs(5);
-/// After this the response begins without an id, before a proxy's or a client's timeout ends it.
+/// After this the response begins with a provisional id, before a proxy's or a client's timeout ends it.
 const MAX_START_DELAY: Duration = Duration::from_secs(5);
+const TIME_PREFIX: char = 's';
 
 /// What an event id states: where a new stream continues.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Cursor<Sequence = u64, Start = Checkpoint> {
-    /// Each app's next sequence, in the order of the query.
-    Apps(Vec<(AppId, Sequence)>),
+pub enum Cursor<Position = AppStart, Start = Checkpoint> {
+    /// In the order of the query.
+    Apps(Vec<(AppId, Position)>),
     AllApps(Start),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AppStart {
+    Sequence(u64),
+    /// Until a quorum has told the app's first sequence from this time on. Its text has `TIME_PREFIX`.
+    Time(Timestamp),
+}
+
 /// `None` stands for the present.
-type RequestedCursor = Cursor<Option<u64>, Option<Checkpoint>>;
+type RequestedCursor = Cursor<Option<AppStart>, Option<Checkpoint>>;
+
+enum StreamUpdate {
+    Events(Vec<StateEvent>),
+    /// The result of the search for an [`AppStart::Time`].
+    FirstSequence(AppId, u64),
+}
 
 fn parse_value<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, ApiError> {
     (text.parse()).map_err(|error| Reason::InvalidRequest.with_message(format!("{name}: {error}")))
@@ -71,7 +85,7 @@ pub fn parse_event_cursor(
                     return refuse(format!("app_id {app_id} is repeated"));
                 }
                 let sequence = sequence.map(|text| parse_value("the sequence of app_id", text));
-                apps.push((app_id, sequence.transpose()?));
+                apps.push((app_id, sequence.transpose()?.map(AppStart::Sequence)));
             }
             // A misspelled app_id would otherwise select all apps.
             _ => {
@@ -89,8 +103,13 @@ pub fn parse_event_cursor(
         match id.strip_prefix('t') {
             Some(_) if apps.is_empty() => checkpoint = Some(parse_value("Last-Event-ID", id)?),
             None if id.split('.').count() == apps.len() => {
-                for ((_, sequence), text) in apps.iter_mut().zip(id.split('.')) {
-                    *sequence = Some(parse_value("Last-Event-ID", text)?);
+                for ((_, start), text) in apps.iter_mut().zip(id.split('.')) {
+                    *start = Some(match text.strip_prefix(TIME_PREFIX) {
+                        Some(text) => {
+                            AppStart::Time(Timestamp(parse_value("Last-Event-ID", text)?))
+                        }
+                        None => AppStart::Sequence(parse_value("Last-Event-ID", text)?),
+                    });
                 }
             }
             _ => return refuse("Last-Event-ID belongs to a stream of other apps".to_owned()),
@@ -107,23 +126,30 @@ impl Cursor {
         match self {
             Self::AllApps(checkpoint) => write!(output, "id: {checkpoint}")?,
             Self::Apps(apps) => {
-                for (index, (_, sequence)) in apps.iter().enumerate() {
-                    write!(
-                        output,
-                        "{}{sequence}",
-                        if index == 0 { "id: " } else { "." }
-                    )?;
+                for (index, (_, start)) in apps.iter().enumerate() {
+                    let prefix = if index == 0 { "id: " } else { "." };
+                    match start {
+                        AppStart::Sequence(sequence) => write!(output, "{prefix}{sequence}")?,
+                        AppStart::Time(since) => {
+                            write!(output, "{prefix}{TIME_PREFIX}{}", since.0)?
+                        }
+                    }
                 }
             }
         }
         output.write_all(b"\n\n")
     }
 
-    fn advance_app(&mut self, app_id: AppId, last_sequence: u64) {
+    fn format_id(&self) -> io::Result<Vec<u8>> {
+        let mut output = Vec::new();
+        self.write_id(&mut output).map(|()| output)
+    }
+
+    fn advance_app(&mut self, app_id: AppId, next_sequence: u64) {
         if let Self::Apps(apps) = self
-            && let Some((_, sequence)) = apps.iter_mut().find(|(other, _)| *other == app_id)
+            && let Some((_, start)) = apps.iter_mut().find(|(other, _)| *other == app_id)
         {
-            *sequence = last_sequence.saturating_add(1);
+            *start = AppStart::Sequence(next_sequence);
         }
     }
 
@@ -142,7 +168,10 @@ impl Cursor {
                 output.write_all(b"data: ")?;
                 serde_json::to_writer(&mut *output, &state)?;
                 output.write_all(b"\n")?;
-                self.advance_app(certificate.subject.app_id(), state.sequence);
+                self.advance_app(
+                    certificate.subject.app_id(),
+                    state.sequence.saturating_add(1),
+                );
             }
             StateEvent::Expired {
                 app_id,
@@ -155,7 +184,7 @@ impl Cursor {
                     "last_sequence": last_sequence,
                 });
                 writeln!(output, "event: expired\ndata: {range}")?;
-                self.advance_app(app_id, last_sequence);
+                self.advance_app(app_id, last_sequence.saturating_add(1));
             }
             StateEvent::Checkpoint(ref checkpoint) => {
                 *self = Self::AllApps(checkpoint.clone());
@@ -169,7 +198,32 @@ impl Cursor {
     }
 }
 
-type Batches = BoxStream<'static, Vec<StateEvent>>;
+type Updates = BoxStream<'static, StreamUpdate>;
+
+/// An app that withholds a state, or that validators have suspended, can delay its own start for ever.
+fn follow_app(reader: Reader, app_id: AppId, start: AppStart) -> Updates {
+    let since = match start {
+        AppStart::Sequence(sequence) => {
+            let events = reader.follow_states([(app_id, sequence)]);
+            return events.map(StreamUpdate::Events).boxed();
+        }
+        AppStart::Time(since) => since,
+    };
+    let find_start = async move {
+        let watch = reader.watch_app(app_id);
+        loop {
+            if let Ok(end_sequence) = watch.get_end_sequence().await
+                && let Ok(sequence) = watch.find_first_sequence(since, end_sequence).await
+            {
+                let updates = follow_app(reader, app_id, AppStart::Sequence(sequence));
+                return stream::iter([StreamUpdate::FirstSequence(app_id, sequence)])
+                    .chain(updates);
+            }
+            sleep(RECONNECTION_DELAY).await;
+        }
+    };
+    stream::once(find_start).flatten().boxed()
+}
 
 /// `opened_at` is when the response began, if that was before this call. The client then expects
 /// every state from that instant on.
@@ -177,7 +231,7 @@ async fn start_events(
     context: &GatewayContext,
     cursor: &RequestedCursor,
     opened_at: Option<Instant>,
-) -> Result<(Cursor, Batches), ApiError> {
+) -> Result<(Cursor, Updates), ApiError> {
     let reader = &context.reader;
     let find_start_time = async || {
         let read_time = async |reader: Reader| reader.get_validator_time().await;
@@ -193,7 +247,8 @@ async fn start_events(
                 None => find_start_time().await?.into(),
             };
             let events = reader.follow_all_states(checkpoint.clone());
-            Ok((Cursor::AllApps(checkpoint), events))
+            let updates = events.map(StreamUpdate::Events).boxed();
+            Ok((Cursor::AllApps(checkpoint), updates))
         }
         Cursor::Apps(apps) => {
             let since = match opened_at {
@@ -202,35 +257,40 @@ async fn start_events(
             };
             let watches = Vec::from_iter(apps.iter().map(|(app_id, _)| reader.watch_app(*app_id)));
             let starts = apps.iter().zip(&watches);
-            let starts = starts.map(|(&(app_id, sequence), watch)| async move {
-                let sequence = match (sequence, since) {
-                    (Some(sequence), _) => sequence,
-                    (None, None) => watch.get_end_sequence().await?,
-                    (None, Some(since)) => {
-                        let end_sequence = watch.get_end_sequence().await?;
-                        watch.find_first_sequence(since, end_sequence).await?
-                    }
+            let starts = starts.map(|(&(app_id, start), watch)| async move {
+                let start = match start.or(since.map(AppStart::Time)) {
+                    Some(start) => start,
+                    None => AppStart::Sequence(watch.get_end_sequence().await?),
                 };
-                Ok::<_, ApiError>((app_id, sequence))
+                Ok::<_, ApiError>((app_id, start))
             });
             let starts = try_join_all(starts).await?;
-            let events = reader.follow_states(starts.iter().copied());
-            Ok((Cursor::Apps(starts), events))
+            let follow = |&(app_id, start)| follow_app(reader.clone(), app_id, start);
+            let updates = stream::select_all(starts.iter().map(follow)).boxed();
+            Ok((Cursor::Apps(starts), updates))
         }
     }
 }
 
-/// The first id, and then the events of each batch.
+/// The first id, and then the messages of each update.
 fn format_events(
     context: Arc<GatewayContext>,
-    (mut cursor, batches): (Cursor, Batches),
+    (mut cursor, updates): (Cursor, Updates),
 ) -> BoxStream<'static, io::Result<Vec<u8>>> {
-    let mut opening = Vec::new();
-    let opening = cursor.write_id(&mut opening).map(|()| opening);
-    let messages = batches.map(move |batch| {
-        let mut output = Vec::with_capacity(1024 * batch.len());
-        for event in &batch {
-            cursor.write_event(&context, event, &mut output)?;
+    let opening = cursor.format_id();
+    let messages = updates.map(move |update| {
+        let mut output = Vec::new();
+        match update {
+            StreamUpdate::Events(events) => {
+                output.reserve(1024 * events.len());
+                for event in &events {
+                    cursor.write_event(&context, event, &mut output)?;
+                }
+            }
+            StreamUpdate::FirstSequence(app_id, sequence) => {
+                cursor.advance_app(app_id, sequence);
+                cursor.write_id(&mut output)?;
+            }
         }
         Ok(output)
     });
@@ -243,6 +303,16 @@ fn format_delayed_events(
     cursor: RequestedCursor,
 ) -> BoxStream<'static, io::Result<Vec<u8>>> {
     let opened_at = Instant::now();
+    // Only a client that reconnects before the next id depends on this gateway's clock.
+    let since = context.client.environment.now() - context.reader.get_max_backdating();
+    let opening = match &cursor {
+        Cursor::AllApps(checkpoint) => Cursor::AllApps(checkpoint.clone().unwrap_or(since.into())),
+        Cursor::Apps(apps) => {
+            Cursor::Apps(Vec::from_iter((apps.iter()).map(|&(app_id, start)| {
+                (app_id, start.unwrap_or(AppStart::Time(since)))
+            })))
+        }
+    };
     // In a task, because lookups hold shared permits, and a slow client stops the polling of its body.
     let start = AbortOnDropHandle::new(tokio::spawn(async move {
         loop {
@@ -253,7 +323,7 @@ fn format_delayed_events(
         }
     }));
     let messages = stream::once(start).flat_map(|result| stream::iter(result).flatten());
-    stream::iter([Ok(b"\n".to_vec())]).chain(messages).boxed()
+    stream::iter([opening.format_id()]).chain(messages).boxed()
 }
 
 fn create_event_response(body: Body) -> Response {
@@ -350,10 +420,10 @@ mod tests {
 
     #[test]
     fn an_event_id_replaces_the_start_of_the_same_query_only() {
-        let create_apps = |first, second| {
+        let create_apps = |first: Option<u64>, second: Option<u64>| {
             Some(Cursor::Apps(vec![
-                (AppId([10; 32]), first),
-                (AppId([11; 32]), second),
+                (AppId([10; 32]), first.map(AppStart::Sequence)),
+                (AppId([11; 32]), second.map(AppStart::Sequence)),
             ]))
         };
         let create_all = |since_ms: Option<u64>| {
@@ -369,6 +439,15 @@ mod tests {
                 Some("3.9"),
                 create_apps(Some(3), Some(9)),
             ),
+            (
+                "app_id=A",
+                Some("s8"),
+                Some(Cursor::Apps(vec![(
+                    AppId([10; 32]),
+                    Some(AppStart::Time(Timestamp(8))),
+                )])),
+            ),
+            ("app_id=A", Some("s"), None),
             ("", None, create_all(None)),
             ("since=5", None, create_all(Some(5))),
             ("since=5", Some("t8"), create_all(Some(8))),

@@ -1,8 +1,9 @@
 //! Events, ranges of blocks, and the cache of hot blocks.
 
+use crate::response_relay::start_relayed_gateway;
 use crate::support::*;
 use certda_client::{ReadError, Reader};
-use certda_core::{Artifact, NetworkId, Timestamp};
+use certda_core::{AppId, Artifact, NetworkId, Request, Response, Timestamp};
 use certda_gateway::GatewayConfig;
 use certda_net::{Environment, JobClass, get_system_environment};
 use futures::future::{BoxFuture, join_all};
@@ -10,7 +11,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// Has a clock that is behind by this duration.
 struct SlowClockEnvironment(Duration);
@@ -69,6 +70,16 @@ impl EventStream {
             let chunk = self.response.chunk().await.unwrap()?;
             self.text += str::from_utf8(&chunk).unwrap();
         }
+    }
+
+    /// The id of the first message.
+    async fn read_first_id(mut self) -> Option<String> {
+        while !self.text.contains("\n\n") {
+            let chunk = self.response.chunk().await.unwrap()?;
+            self.text += str::from_utf8(&chunk).unwrap();
+        }
+        let id = self.text.lines().find_map(|line| line.strip_prefix("id: "));
+        id.map(str::to_owned)
     }
 
     async fn read_sequences(&mut self, count: usize) -> Vec<u64> {
@@ -327,4 +338,53 @@ async fn a_stream_that_starts_in_an_outage_gets_status_200_and_every_later_state
     for stream in &mut streams {
         assert_eq!(stream.read_sequences(2).await, [0, 1]);
     }
+}
+
+#[tokio::test]
+async fn a_stream_that_starts_and_ends_in_an_outage_resumes_with_every_later_state() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    network.run_localnet("pause 0 1");
+    let isolated = network.start_gateway("--timeout 1s").await;
+    let (queries, mut ids) = (
+        [format!("app_id={}", gateway.app_ids[0]), String::new()],
+        Vec::new(),
+    );
+    for query in &queries {
+        let stream = EventStream::open(&isolated, query, "").await;
+        ids.push(stream.read_first_id().await.expect("the stream has no id"));
+    }
+    network.run_localnet("resume 0 1");
+    wait_for_status(|| gateway.put_block(0, "block"), 200).await;
+    for (query, id) in queries.iter().zip(&ids) {
+        let mut stream = EventStream::open(&gateway, query, id).await;
+        assert_eq!(stream.read_sequences(1).await, [0]);
+    }
+}
+
+/// The first gateway gets the answers of validators that have suspended the second app.
+#[tokio::test]
+async fn an_app_without_a_known_start_delays_no_other_app_and_resumes_without_a_gap() {
+    let network = TestNetwork::start();
+    let writer = network.start_gateway("--apps-dir apps").await;
+    let suspended_id: AppId = writer.app_ids[1].parse().unwrap();
+    let gateway = start_relayed_gateway(&network, move |_, request, response| {
+        if let (Request::GetStates { app_id, .. }, Response::States(answer)) = (request, response) {
+            answer.is_app_state_current &= *app_id != suspended_id;
+        }
+    })
+    .await;
+    let query = format!("app_id={}&app_id={suspended_id}", writer.app_ids[0]);
+    let mut stream = EventStream::open(&gateway, &query, "").await;
+    let path = build_block_path(0).replace("{app}", &writer.app_ids[1]);
+    expect_json(writer.put(&path, "block")).await;
+    expect_json(writer.put_block(0, "block")).await;
+    let state = timeout(Duration::from_secs(60), stream.read_data()).await;
+    let state = state.expect("the stream has not started").unwrap();
+    assert_eq!(state["app_id"], writer.app_ids[0]);
+
+    let mut resumed = EventStream::open(&writer, &query, &stream.last_id).await;
+    let state = resumed.read_data().await.unwrap();
+    assert_eq!(state["app_id"], writer.app_ids[1]);
+    assert_eq!((&state["sequence"], &*resumed.last_id), (&0.into(), "1.1"));
 }
