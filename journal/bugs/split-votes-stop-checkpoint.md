@@ -12,6 +12,7 @@ The SDK's `StateEvent::Checkpoint` holds a `Checkpoint` instead of a `Timestamp`
 
 **Limit.** If more than 128 apps leave a lasting lock during the life of one stream, its time stops, and a new stream with a later `since` is needed. A validator dates the locks that it finds at
 its start as new, so restarts of more than f validators also bring older locks into the streams that span them.
+On processes, beside 140 such apps, a resumed stream repeated all 150 states of an honest one. `known_issue_lasting_locks_of_many_apps_*` shows it.
 
 **Tests.** `split_votes_do_not_stop_the_checkpoint_of_all_apps`, `an_app_is_an_exception_only_if_more_than_f_validators_have_votes_after_the_start`, `connections_of_a_second_advance_the_checkpoint`,
 `the_checkpoint_advances_for_an_app_whose_follower_is_always_behind`, `an_old_head_that_no_quorum_confirms_blocks_no_other_app_of_a_stream`.

@@ -10,6 +10,10 @@ The states between new heads have their own permits, so a follower that is behin
 
 **Cost.** A follower that stops reading can hold 32 certificates for each of those apps until its transfer deadline. On a slow network the shared permits limit the rate of reads, and no longer their number.
 
+**Limit.** 256 apps that withhold a state at once fill a follower of all apps until their states are completed or their reads time out. In an independent test of the fix, an honest app's events were then 4.4 s late in the simulation,
+and 1.5 s on processes beside 300 apps, against 0.13 s beside 100. Leaving slow reads out of the limit was not tried: it would let each anonymous follower hold a read for every app.
+`known_issue_hidden_ancestors_of_256_apps_*` shows it.
+
 **Six late states.** In the [check at nominal load](../promise-check-nominal-load.md#the-reports), six apps' last states reached a follower of chosen apps 17 s late, on gateways where a stream of all apps
 was slowly reading old states. That stream's eight reads each held its app's lock, for which a read of new states waited. The second test reproduces such a delay. The run's record cannot show that it was this one.
 

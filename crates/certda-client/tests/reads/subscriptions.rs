@@ -417,6 +417,26 @@ async fn an_app_is_an_exception_only_if_more_than_f_validators_have_votes_after_
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: 129 apps stop the checkpoint")]
+async fn known_issue_lasting_locks_of_many_apps_do_not_stop_the_checkpoint() {
+    let network = ScriptedNetwork::new(4);
+    let since = network.now();
+    for app_count in [128, 129] {
+        network.update_validators(0..4, |validator| {
+            let app_ids = (1..=app_count).map(|index| AppId([index; 32]));
+            validator.unresolved_apps = app_ids.map(UnresolvedApp::from_unknown_votes).collect();
+        });
+        let mut events = flatten_batches(network.create_reader().follow_all_states(since));
+        let (_, checkpoint) = collect_sequences(&mut events, 20 * TIMEOUT).await;
+        let time = checkpoint.map_or(since, |own| own.get_start_time(AppId::ZERO));
+        assert!(
+            time > since + 10 * TIMEOUT,
+            "known issue: {app_count} apps stop the checkpoint"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn connections_of_a_second_advance_the_checkpoint() {
     let network = ScriptedNetwork::new(4);
     let since = network.now();

@@ -4,6 +4,7 @@ use crate::cluster::Cluster;
 use crate::fixture::*;
 use certda_core::*;
 use certda_net::{Environment, Session};
+use certda_store::MemoryDisk;
 use futures::future::join_all;
 use std::sync::Arc;
 use std::time::Duration;
@@ -140,10 +141,8 @@ async fn resolved_until_stays_before_a_lock_whose_blob_is_certified() {
     }
 }
 
-/// Peers are needed: without them the vote for the blob never resolves, which also holds the time back.
-#[tokio::test(start_paused = true)]
-async fn resolved_until_stays_before_a_hidden_state_whose_completion_is_delayed() {
-    let cluster = Cluster::start().await;
+/// All validators vote for a state whose completion is refused. Returns its app and its timestamp.
+async fn hide_state(cluster: &Cluster) -> (AppId, Timestamp) {
     cluster.set_script(|_, _, request| {
         matches!(request, Request::Complete(completion)
             if matches!(completion.proposal.body, ProposalBody::State(_)))
@@ -167,14 +166,41 @@ async fn resolved_until_stays_before_a_hidden_state_whose_completion_is_delayed(
         let response = call(&cluster.connect_app(index).await.session, request).await;
         assert!(matches!(response, Response::Vote(_)), "{response:?}");
     }
+    (app.key.app_id(), timestamp)
+}
+
+/// Peers are needed: without them the vote for the blob never resolves, which also holds the time back.
+#[tokio::test(start_paused = true)]
+async fn resolved_until_stays_before_a_hidden_state_whose_completion_is_delayed() {
+    let cluster = Cluster::start().await;
+    let (app_id, timestamp) = hide_state(&cluster).await;
     for is_certified in [false, true] {
         sleep(Duration::from_secs(300)).await;
         for node in cluster.nodes.values() {
             let (changes, _) = watch_heads(&node.open_anonymous_session(), &[], None).await;
             assert_eq!(changes.heads.0.len(), usize::from(is_certified));
-            let is_resolved = !may_hide_state(&changes, app.key.app_id(), timestamp);
+            let is_resolved = !may_hide_state(&changes, app_id, timestamp);
             assert_eq!(is_resolved, is_certified);
         }
         cluster.set_script(|_, _, _| None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovered_validator_lists_an_adopted_lock_from_its_first_answer() {
+    let mut cluster = Cluster::start().await;
+    let (app_id, timestamp) = hide_state(&cluster).await;
+    sleep(Duration::from_secs(300)).await;
+    cluster.start_node(3, MemoryDisk::new()).await;
+    let session = cluster.nodes[&3].open_anonymous_session();
+    let deadline = Instant::now() + Duration::from_secs(200);
+    loop {
+        let (changes, _) = watch_heads(&session, &[], None).await;
+        assert!(may_hide_state(&changes, app_id, timestamp), "{changes:?}");
+        if changes.resolved_until > timestamp {
+            break;
+        }
+        assert!(Instant::now() < deadline, "validator 3 reports no time");
+        sleep(Duration::from_millis(20)).await;
     }
 }

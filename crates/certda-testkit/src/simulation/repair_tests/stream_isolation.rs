@@ -47,6 +47,17 @@ async fn hidden_ancestors_do_not_delay_the_events_of_another_app() {
     }
 }
 
+/// A follower works on 256 apps at once.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: withheld states delay another app")]
+async fn known_issue_hidden_ancestors_of_256_apps_do_not_delay_the_events_of_another_app() {
+    let delay = measure_event_delay(256).await;
+    assert!(
+        delay < SECOND,
+        "known issue: withheld states delay another app by {delay:?}"
+    );
+}
+
 /// The last checkpoint of a stream from `since` that has run for 300 s.
 async fn read_last_checkpoint(world: &Arc<World>, since: Timestamp) -> Checkpoint {
     let events = create_reader(world).follow_all_states(since);
