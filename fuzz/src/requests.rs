@@ -240,6 +240,11 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         Request::GetNeeds {
             blob_ids: blob_ids(),
         },
+        Request::ConfirmState {
+            app_id: AppId::ZERO,
+            sequence: u64::MAX,
+            header_hash: SubjectHash::ZERO,
+        },
         Request::GetProbeData {
             byte_count: u32::MAX,
         },

@@ -188,6 +188,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         Response::Promises(List(vec![None, Some(START)])),
         Response::Needs(List(vec![true, false])),
         Response::Repaired { attempted_count: 1 },
+        Response::StateSignature(Ed25519Signature::ZERO),
         Response::ProbeData(vec![0; 3].into()),
     ];
     responses.iter().map(encode).collect()

@@ -1,23 +1,30 @@
-# The TypeScript client relies on its gateway for certificates of old epochs
+# The TypeScript client relied on its gateway for certificates of old epochs
 
-**Open.** **Found by** a review of the documents, which admitted it.
+**Found by** a review of the documents, which admitted it.
 
-**Symptom.** A dishonest gateway that has a quorum of an old epoch's keys can serve a forged chain, with a forged head. By default the client accepts it.
+**Symptom.** A dishonest gateway that had a quorum of an old epoch's keys could serve a forged chain, with a forged head. By default the client accepted it.
 
-**Cause.** Validators confirm an old certificate only in unsigned answers, which this client cannot reach.
-
-**Why no change of the client fixes it.** The premises are that the client talks only to a gateway, that all keys of an old epoch may leak, and that an app which has been idle for two epochs stays readable.
-For such an app, every signature that a gateway can show is by old keys. The forger can make the same signatures for any other chain, so the client cannot tell the two apart.
-A forger can present every app as idle, so a check that applies only to active apps stops no attack.
+**Cause.** Validators confirmed an old certificate only in unsigned answers, which this client cannot reach.
+For an app that has been idle for two epochs, every signature that a gateway could show was by old keys, so no change of the client alone could tell its chain from a forged one.
 
 | Option | Result |
 |---|---|
 | Yield an old block only once hashes link it to the head | The forger shows an old head. Every honest replay reads the old certificates twice |
-| Also refuse an old head by default | This is safe. But two key rotations make every app unreadable until it writes, and a sequencer that replays before it writes never does. A read of one old block costs the rest of the chain |
-| Validators sign, in the current epoch, that they store a header | This removes the cause. It needs a new signed statement, with limits on anonymous requests for it, a gateway route and a verifier. Not built |
+| Also refuse an old head by default | This is safe. But two key rotations make every app unreadable until it writes, and a sequencer that replays before it writes never does |
+| Validators sign the times of every state of a range | It would also prove the timestamps. But f + 1 validators would read each certificate again, and send 42 bytes for it through the gateway |
+| **Validators sign, in the current epoch, that they store one header** | Chosen. Hashes prove its ancestors |
 
-`rejectOldCertificates` gives the safety of the second option. A resumed replay [now checks its start](resumed-replay-ignores-head.md), so a forged chain fails once an honest gateway shows the head.
+**Fix.** `ConfirmState` returns such a signature for exactly the certificates that `GetStates` reports. A gateway collects f + 1 of them, so one is by a correct validator.
+The client returns an old state only with that confirmation, or if hashes in the same batch link it to a confirmed or recent state. So it never yields a forged block, not even before a replay fails.
+It refuses an old certificate of a blob, since every post collects new votes.
+The first version answered 404 for a true state that was still pending at two quick amendments. After a denial the gateway therefore looks the state up, which waits for it or reports its expiry.
 
-**Independent review.** Agreed that no change of the client alone is both safe and keeps idle apps readable. That does not show that no fix exists: the third option is one, so the bug stays open. That option also needs a client which knows the current epoch, since a gateway can withhold amendments.
+The request passes the validator's scheduler for anonymous reads and the gateway's shares of lookups, like the read of one state. It costs that read and one Ed25519 signature, so only the client caches the result.
 
-**Test.** "known_issue_a_forged_head_of_an_old_epoch_is_refused" in `clients/typescript/test/following.test.ts`.
+**Cost.** A read of an old state takes one more request, and a replay one for each batch of up to 100 ms or 8 MiB. Recent states cost nothing. A client needs a gateway of this release to read old states.
+
+**What remains.** A forger can sign a true header again with another timestamp, so the times in an old certificate are still the gateway's word, like its claim that a block has expired.
+A client whose network file is outdated does not know that an epoch is old. An old head that at most f correct validators store is readable only while liars sign for it too.
+
+**Tests.** "a forged head of an old epoch is refused", "a replay yields no forged old block below a true head" and "an idle app stays readable, and its confirmation is requested once" in `clients/typescript/test/following.test.ts`,
+and `validators_confirm_only_the_stored_header_of_an_old_state`.

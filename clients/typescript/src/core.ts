@@ -11,6 +11,7 @@ export const REQUEST_TAGS = {
   verifyCertificates: 3,
   computeBlobId: 4,
   verifyRangeProof: 5,
+  verifyStateConfirmation: 6,
 } as const;
 
 /** The largest blob of any network, with the Merkle paths of a proof's blob. */

@@ -11,6 +11,7 @@ import {
 import { VerificationError } from "./errors.js";
 import { normalizeHash } from "./hex.js";
 import { applyAmendments, checkNetwork, type Network } from "./network.js";
+import { OldStateChecker, createOldEpochError } from "./old-states.js";
 import { verifyRangeProof, type ProvenRange } from "./range-proof.js";
 import { waitUnlessAborted } from "./retry.js";
 import { parseJsonObject, type Transport } from "./transport.js";
@@ -22,7 +23,7 @@ export interface VerifierOptions {
   onAmendment?: (network: Network) => void | Promise<void>;
   /**
    * Fail with `old_epoch` for a certificate of an epoch before the previous one. Otherwise the client
-   * relies on the gateway to confirm such a certificate with the current validators.
+   * accepts its header if f + 1 current validators sign that they store it, or a descendant.
    */
   rejectOldCertificates?: boolean;
 }
@@ -30,6 +31,7 @@ export interface VerifierOptions {
 export class ResponseVerifier {
   readonly #transport: Transport;
   readonly #options: VerifierOptions;
+  readonly #oldStates: OldStateChecker;
   #network: Network;
   /** The last update. They run in turn, so `#network` has one writer and never goes back. */
   #lastUpdate: Promise<unknown> = Promise.resolve();
@@ -39,6 +41,7 @@ export class ResponseVerifier {
     checkNetwork(options.network);
     this.#transport = transport;
     this.#options = options;
+    this.#oldStates = new OldStateChecker(transport);
     this.#network = options.network;
   }
 
@@ -52,19 +55,12 @@ export class ResponseVerifier {
     return this.#network;
   }
 
-  /** Returns the certificate or the error of each file. `signal` ends a wait for amendments. */
-  async verifyBatch(
+  /** Returns the certificate or the error of each file. `signal` ends a wait for the gateway. */
+  verifyBatch(
     files: (Uint8Array | string)[],
     signal?: AbortSignal,
   ): Promise<(Certificate | VerificationError)[]> {
-    for (;;) {
-      const network = this.#network;
-      const results = verifyCertificates(network, files);
-      if (results.some(isUnknownEpoch) && (await this.#advanceEpoch(network, signal))) continue;
-      return results.map((result) =>
-        result instanceof VerificationError ? result : (this.#findEpochError(result) ?? result),
-      );
-    }
+    return this.#acceptCertificates((network) => verifyCertificates(network, files), signal);
   }
 
   async verifyCertificate(file: string, signal?: AbortSignal): Promise<Certificate> {
@@ -76,7 +72,7 @@ export class ResponseVerifier {
       const network = this.#network;
       try {
         const range = verifyRangeProof(network, file);
-        requireValid(this.#findEpochError(range.certificate) ?? range.certificate);
+        requireValid((await this.#acceptCertificates(() => [range.certificate]))[0]);
         return range;
       } catch (error) {
         if (!isUnknownEpoch(error) || !(await this.#advanceEpoch(network))) throw error;
@@ -84,12 +80,27 @@ export class ResponseVerifier {
     }
   }
 
-  #findEpochError(certificate: Certificate): VerificationError | undefined {
-    if (!this.#options.rejectOldCertificates || !isOldCertificate(this.#network, certificate)) {
-      return undefined;
+  /** Repeats `verify` in each later epoch that a certificate or a confirmation needs. */
+  async #acceptCertificates(
+    verify: (network: Network) => (Certificate | VerificationError)[],
+    signal?: AbortSignal,
+  ): Promise<(Certificate | VerificationError)[]> {
+    for (;;) {
+      const network = this.#network;
+      const verified = verify(network);
+      if (verified.some(isUnknownEpoch) && (await this.#advanceEpoch(network, signal))) continue;
+      if (this.#options.rejectOldCertificates) {
+        return verified.map((result) =>
+          result instanceof VerificationError || !isOldCertificate(network, result)
+            ? result
+            : createOldEpochError(network, result),
+        );
+      }
+      const results = await this.#oldStates.checkResults(network, verified, signal);
+      if (!results.some(isUnknownEpoch) || !(await this.#advanceEpoch(network, signal))) {
+        return results;
+      }
     }
-    const message = `the certificate is of epoch ${certificate.epoch}, and the network is in epoch ${this.#network.epoch}`;
-    return new VerificationError("old_epoch", message);
   }
 
   /** Fetches one page, unless another call has. Returns whether the epoch is now after `known`'s. */

@@ -84,7 +84,8 @@ export class StateFollower {
       for (let chunk; (chunk = await response.readChunk());) {
         const events = parser.parseChunk(chunk);
         const files = events.filter(isState).map(({ data }) => extractCertificate(data));
-        const results = (await this.verifier.verifyBatch(files, this.options.signal)).values();
+        const results = (await this.#verifyStates(files))?.values();
+        if (!results) return;
         for (const event of events) {
           if (isState(event)) {
             const certificate = requireState(requireValid(results.next().value));
@@ -97,6 +98,16 @@ export class StateFollower {
       }
     } finally {
       response.close();
+    }
+  }
+
+  /** Undefined if an old state has expired before its confirmation, which the next connection reports. */
+  async #verifyStates(files: string[]) {
+    try {
+      return await this.verifier.verifyBatch(files, this.options.signal);
+    } catch (error) {
+      if (error instanceof GatewayError && error.reason === "expired") return undefined;
+      throw error;
     }
   }
 

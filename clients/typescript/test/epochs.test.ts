@@ -30,4 +30,8 @@ test("writes, follows and replays across two amendments, from the first network 
   for await (const { bytes } of createClient().replayBlocks(appId)) replayed.push(...bytes);
   assert.deepEqual(replayed, [0, 1, 2]);
   assert.deepEqual((await createClient().getRangeProof(appId, 2, 0, 1)).bytes, Uint8Array.of(2));
+
+  // Block 0 is old for this client, so it needs the validators' confirmation.
+  const currentClient = new GatewayClient({ url, network: writer.network });
+  assert.deepEqual((await currentClient.getRangeProof(appId, 0, 0, 1)).bytes, Uint8Array.of(0));
 });

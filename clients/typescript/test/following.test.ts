@@ -29,6 +29,8 @@ const getState = (sequence: number) => chain[sequence] ?? assert.fail(`no state 
 const formatState = ({ certificate }: SyntheticState) =>
   JSON.stringify({ certificate: bytesToHex(certificate) });
 const formatEvent = (state: SyntheticState) => `data: ${formatState(state)}\n\n`;
+const confirmChainState = (sequence: number) =>
+  synthetic.confirmState(getState(sequence).hash, [0, 3]);
 
 function encodeFrame({ sequence, certificate, bytes }: SyntheticState): Uint8Array {
   const lengths = [certificate.length, bytes.length].map(encodeU32);
@@ -46,6 +48,8 @@ interface Scenario {
   maxStreamBytes?: number;
   /** The body of each connection to the event stream. */
   getEvents?: (request: IncomingMessage) => string;
+  /** Undefined for a denial. By default the validators confirm the states of `chain`. */
+  getConfirmation?: (sequence: number) => string | undefined;
 }
 
 async function startGateway(
@@ -64,6 +68,11 @@ async function startGateway(
       }
       const start = Number(searchParams.get("after_epoch"));
       response.end(JSON.stringify({ amendments: amendments.slice(start, start + 1) }));
+    } else if (pathname.endsWith("/confirmation")) {
+      const { getConfirmation = confirmChainState } = scenario;
+      const confirmation = getConfirmation(Number(pathname.split("/").at(-2)));
+      if (confirmation !== undefined) response.end(JSON.stringify({ confirmation }));
+      else response.writeHead(404).end(JSON.stringify({ error: { reason: "not_found" } }));
     } else if (pathname === "/v1/events") {
       response.end(scenario.getEvents?.(request));
     } else if (pathname.endsWith("/head")) {
@@ -147,7 +156,7 @@ test("a state that retired keys have forged fails a replay, and rejectOldCertifi
     2,
     3,
     4,
-    "broken_link",
+    "old_epoch",
   ]);
   const options = { network: synthetic.network, rejectOldCertificates: true };
   const strictClient = await startGateway(context, { states, head: forged }, options);
@@ -293,13 +302,67 @@ test("a resumed stream of all apps reports each expired state once", async (cont
   ]);
 });
 
-// Passes only while the assertion of the correct behavior fails.
-test("known_issue_a_forged_head_of_an_old_epoch_is_refused", async (context) => {
+test("a forged head of an old epoch is refused", async (context) => {
   const forged = synthetic.certifyState(APP_ID, undefined, Uint8Array.of(99), 0);
-  const scenario = { states: [forged], head: forged };
+  const confirmations = [
+    undefined,
+    "",
+    synthetic.confirmState(forged.hash, [0, 1], 0),
+    synthetic.confirmState(forged.hash, [0]),
+    synthetic.confirmState(forged.hash, [0, 0]),
+    synthetic.confirmState(forged.hash, [0, 4]),
+    synthetic.confirmState(getState(0).hash, [0, 1]),
+  ];
+  for (const confirmation of confirmations) {
+    const client = await startGateway(
+      context,
+      {
+        states: [forged],
+        head: forged,
+        getEvents: () => formatEvent(forged),
+        getConfirmation: () => confirmation,
+      },
+      { network: synthetic.network },
+    );
+    const streams = [
+      client.replayBlocks(APP_ID),
+      client.followBlocks(APP_ID),
+      client.followStates(),
+    ];
+    for (const stream of streams) assert.deepEqual(await collectSequences(stream), ["old_epoch"]);
+    await assert.rejects(client.getBlock(APP_ID, 0), { reason: "old_epoch" });
+  }
+});
+
+test("a replay yields no forged old block below a true head", async (context) => {
+  const forged = synthetic.certifyState(APP_ID, undefined, Uint8Array.of(99), 0);
+  const client = await startGateway(context, { states: chain.with(0, forged) });
+  assert.deepEqual(await collectSequences(client.replayBlocks(APP_ID)), ["old_epoch"]);
+});
+
+test("an idle app stays readable, and its confirmation is requested once", async (context) => {
+  const requestedSequences: number[] = [];
+  const getConfirmation = (sequence: number) => {
+    requestedSequences.push(sequence);
+    return synthetic.confirmState(getState(sequence).hash, [1, 2]);
+  };
+  const [states, head] = [chain.slice(0, 2), getState(1)];
+  const getEvents = () => states.map(formatEvent).join("") + formatEvent(getState(3));
+  const scenario = { states, head, getConfirmation, getEvents };
   const client = await startGateway(context, scenario, { network: synthetic.network });
-  const sequences = await collectSequences(client.replayBlocks(APP_ID));
-  assert.throws(() => {
-    assert.ok(!sequences.includes(0), "the replay yielded a forged block");
-  }, /yielded a forged block/);
+  assert.deepEqual(await collectSequences(client.followStates()), [0, 1, "broken_link"]);
+  assert.equal((await client.getHead(APP_ID))?.epoch, 0);
+  assert.deepEqual(requestedSequences, [1]);
+  assert.deepEqual(await collectSequences(client.replayBlocks(APP_ID)), [0, 1]);
+});
+
+test("a confirmation of a later epoch makes the client follow the amendments", async (context) => {
+  const later = new SyntheticNetwork(4);
+  const head = later.certifyState(APP_ID, undefined, Uint8Array.of(0));
+  for (const seat of [0, 1, 2]) later.replaceValidator(seat);
+  const getConfirmation = () => later.confirmState(head.hash, [1, 2]);
+  const scenario = { head, amendments: later.amendments, getConfirmation };
+  const client = await startGateway(context, scenario, { network: later.networks[2] });
+  assert.equal((await client.getHead(APP_ID))?.epoch, 0);
+  assert.equal(client.network.epoch, 3);
 });

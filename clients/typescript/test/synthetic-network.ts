@@ -42,6 +42,8 @@ export class SyntheticNetwork {
   readonly amendments: string[] = [];
   /** The secret vote keys by epoch and seat. */
   readonly #scalars: bigint[][];
+  /** The secret identity keys by epoch and seat. */
+  readonly #seeds: Uint8Array[][];
 
   constructor(readonly validatorCount: number) {
     const validators = Array.from({ length: validatorCount }, (_, index) => createKeys(index));
@@ -59,6 +61,7 @@ export class SyntheticNetwork {
       parameters = { max_blob_bytes = "64MiB", vote_window = "30s", clock_allowance = "5s" }`;
     this.networks = [parseNetwork(toml + tables.join(""))];
     this.#scalars = [validators.map(({ scalar }) => scalar)];
+    this.#seeds = [validators.map(({ seed }) => seed)];
   }
 
   get network(): Network {
@@ -89,6 +92,22 @@ export class SyntheticNetwork {
     this.amendments.push(certified);
     this.networks.push(applyAmendments(this.network, [certified]));
     this.#scalars.push(scalars.with(seat, keys.scalar));
+    this.#seeds.push((this.#seeds[epoch] ?? []).with(seat, keys.seed));
+  }
+
+  /** In hex, the statement of `signers` that they store the header with `hash`. */
+  confirmState(hash: Uint8Array, signers: number[], epoch = this.network.epoch): string {
+    const message = concatBytes(
+      encodeString("certda/v1/state-confirmation"),
+      hexToBytes(this.network.id),
+      encodeU64(BigInt(epoch)),
+      hash,
+    );
+    const signatures = signers.flatMap((seat) => [
+      encodeU16(seat),
+      ed25519.sign(message, this.#seeds[epoch]?.[seat] ?? new Uint8Array(32)),
+    ]);
+    return bytesToHex(concatBytes(encodeU16(epoch), encodeU32(signers.length), ...signatures));
   }
 
   certifyState(

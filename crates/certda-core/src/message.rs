@@ -5,9 +5,10 @@ use crate::{
     AppGrant, AppId, AppState, AppSummariesPage, AppUsage, AttestedHeader, Authentication,
     BlobHeader, BlobId, BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateClaim,
     CertificateCopy, CertificateKey, CertifiedAmendment, Codec, Completion, Delegation, Draft,
-    DraftId, Ed25519PublicKey, Epoch, Fragment, HeadChanges, HeadQuery, Intent, Intents, Mark,
-    PreparedAmendment, Proposal, RecoveryNotice, Refusal, Reservation, RoundPromise, SignatureHint,
-    StateHeader, Subject, Timestamp, ValidatorStatus, Vote, WriterRound,
+    DraftId, Ed25519PublicKey, Ed25519Signature, Epoch, Fragment, HeadChanges, HeadQuery, Intent,
+    Intents, Mark, PreparedAmendment, Proposal, RecoveryNotice, Refusal, Reservation, RoundPromise,
+    SignatureHint, StateHeader, Subject, SubjectHash, Timestamp, ValidatorStatus, Vote,
+    WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -222,6 +223,13 @@ pub enum Request {
     ExchangeReservation(Option<Reservation>),
     /// `Done` once this notice of the sender, or a later one, is synced. Needs a validator's authentication.
     StoreRecoveryNotice(RecoveryNotice),
+    /// `StateSignature` if the validator stores that state, and otherwise `Done` once it has caught up.
+    /// Needs no authentication.
+    ConfirmState {
+        app_id: AppId,
+        sequence: u64,
+        header_hash: SubjectHash,
+    },
 }
 
 impl Request {
@@ -307,6 +315,8 @@ pub enum Response {
         boot_id: BootId,
         reservation: Option<Reservation>,
     },
+    /// One signature of a [`StateConfirmation`](crate::StateConfirmation).
+    StateSignature(Ed25519Signature),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

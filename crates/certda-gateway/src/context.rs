@@ -189,13 +189,24 @@ impl GatewayContext {
         app_id: AppId,
         sequence: Option<u64>,
     ) -> Result<Verified<Certificate>, ApiError> {
-        let look_up = |reservation| async move {
-            let reader = self.reader.with_permit(reservation);
+        let look_up = |reader: Reader| async move {
             match sequence {
                 Some(sequence) => reader.get_state(app_id, sequence).await,
                 None => reader.get_head(app_id).await,
             }
         };
+        (self.run_state_lookup(source, app_id, sequence, look_up)).await
+    }
+
+    /// Runs `look_up` within the shares of `source`, of the app and of its state at `sequence`.
+    pub async fn run_state_lookup<T, F: Future<Output = Result<T, ReadError>>>(
+        &self,
+        source: ConnectionOwner,
+        app_id: AppId,
+        sequence: Option<u64>,
+        look_up: impl Fn(Reader) -> F,
+    ) -> Result<T, ApiError> {
+        let look_up = |reservation| look_up(self.reader.with_permit(reservation));
         let (shares, budget) = (&self.lookup_shares, &self.lookup_budget);
         let lookup = shares.run_lookup(
             budget,

@@ -45,6 +45,7 @@ pub fn classify_request(request: &Request) -> (RequestClass, Option<AppId>) {
         }
         Request::GetFragments { .. }
         | Request::GetStates { .. }
+        | Request::ConfirmState { .. }
         | Request::ListApps { .. }
         | Request::GetStatus
         | Request::Ping

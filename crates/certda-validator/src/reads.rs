@@ -112,7 +112,7 @@ impl Validator {
         app_id: AppId,
         from: u64,
         count: u16,
-    ) -> Result<Response, Refusal> {
+    ) -> Result<Box<StatesAnswer>, Refusal> {
         let count = count.min(u16::try_from(MAX_LIST_LENGTH).unwrap_or(u16::MAX));
         let is_app_state_current = self.can_vote() && !self.is_suspended(app_id);
         let was_compared = self.is_history_compared();
@@ -147,13 +147,13 @@ impl Validator {
                 _ => answer,
             }
         };
-        Ok(Response::States(Box::new(StatesAnswer {
+        Ok(Box::new(StatesAnswer {
             certificates: List(certificates),
             last_expired,
             app_state,
             is_app_state_current,
             is_history_complete: was_compared && self.is_history_compared(),
-        })))
+        }))
     }
 
     pub(crate) fn list_apps(&self, after: Option<AppId>, has_intents: bool) -> Response {

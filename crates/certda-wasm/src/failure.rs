@@ -1,8 +1,8 @@
 //! The core's errors with the reason codes of the client's `VerificationError`.
 
 use certda_core::{
-    AmendmentError, ArtifactError, CertificateError, CodecError, DecodeError, NetworkError,
-    OpeningError, RangeProofError,
+    AmendmentError, ArtifactError, CertificateError, CodecError, ConfirmationError, DecodeError,
+    NetworkError, OpeningError, RangeProofError,
 };
 use serde::Serialize;
 use std::fmt::Display;
@@ -58,6 +58,15 @@ impl From<CertificateError> for Failure {
             CertificateError::InvalidSignature => "invalid_signature",
         };
         Self::new(reason, error)
+    }
+}
+
+impl From<ConfirmationError> for Failure {
+    fn from(error: ConfirmationError) -> Self {
+        match error {
+            ConfirmationError::UnknownEpoch(_) => Self::new("unknown_epoch", error),
+            _ => Self::new("invalid_signature", error),
+        }
     }
 }
 

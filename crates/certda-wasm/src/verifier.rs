@@ -4,8 +4,8 @@ use crate::failure::Failure;
 use crate::views::{CertificateView, NetworkView, RangeView, Response};
 use borsh::BorshDeserialize;
 use certda_core::{
-    AppId, Artifact, BatchItem, Certificate, CertifiedAmendment, Network, decode, parse_hex,
-    verify_certificates,
+    AppId, Artifact, BatchItem, Certificate, CertifiedAmendment, Network, StateConfirmation,
+    SubjectHash, decode, parse_hex, verify_certificates,
 };
 use std::collections::BTreeMap;
 
@@ -37,6 +37,11 @@ pub enum Request {
         handle: u32,
         file: Vec<u8>,
     },
+    VerifyStateConfirmation {
+        handle: u32,
+        header_hash: SubjectHash,
+        confirmation: String,
+    },
 }
 
 #[derive(Default)]
@@ -57,8 +62,8 @@ impl Verifier {
                 Ok(Response::Empty)
             }
             Request::ApplyAmendments { handle, amendments } => {
-                let amendments: Result<Vec<_>, _> =
-                    (amendments.iter().map(|text| parse_amendment(text))).collect();
+                let amendments: Result<Vec<CertifiedAmendment>, _> =
+                    (amendments.iter().map(|text| decode_hex(text))).collect();
                 let network = self.get_network(handle)?.apply_amendments(amendments?)?;
                 Ok(self.insert_network(network))
             }
@@ -79,6 +84,15 @@ impl Verifier {
             Request::VerifyRangeProof { handle, file } => {
                 verify_range_proof(self.get_network(handle)?, &file)
             }
+            Request::VerifyStateConfirmation {
+                handle,
+                header_hash,
+                confirmation,
+            } => {
+                let confirmation: StateConfirmation = decode_hex(&confirmation)?;
+                confirmation.verify(self.get_network(handle)?, header_hash)?;
+                Ok(Response::Empty)
+            }
         }
     }
 
@@ -96,7 +110,7 @@ impl Verifier {
     }
 }
 
-fn parse_amendment(text: &str) -> Result<CertifiedAmendment, Failure> {
+fn decode_hex<T: BorshDeserialize>(text: &str) -> Result<T, Failure> {
     let bytes = parse_hex(text).map_err(|error| Failure::new("malformed", error))?;
     Ok(decode(&bytes)?)
 }

@@ -38,6 +38,7 @@ mod ranking;
 mod renewals;
 mod retry;
 mod state;
+mod state_confirmation;
 mod state_relay;
 mod validator_clock;
 

@@ -16,6 +16,7 @@ mod query_names;
 mod range_proof;
 mod reads;
 mod schemas;
+mod state_confirmation;
 mod unread_body;
 mod writes;
 
@@ -55,6 +56,7 @@ fn create_api_router() -> OpenApiRouter<Arc<GatewayContext>> {
         .routes(routes!(writes::put_blob))
         .routes(routes!(writes::put_block, reads::get_block))
         .routes(routes!(writes::put_state, reads::get_state))
+        .routes(routes!(state_confirmation::get_state_confirmation))
         .routes(routes!(writes::synchronize_app))
         .routes(routes!(app_list::list_apps))
         .routes(routes!(amendments::list_amendments))

@@ -6,7 +6,7 @@ use axum::extract::{MatchedPath, Query, Request};
 const WAIT_ADVICE: &str = "only a GET of states/{sequence} or blocks/{sequence} can wait";
 
 /// The route, the parameter's name, and what to request instead.
-const MISPLACED_PARAMETERS: [(&str, &str, &str); 7] = [
+const MISPLACED_PARAMETERS: [(&str, &str, &str); 8] = [
     ("/v1/apps", "wait", WAIT_ADVICE),
     ("/v1/apps/{app_id}/head", "wait", WAIT_ADVICE),
     ("/v1/apps/{app_id}/blocks", "wait", WAIT_ADVICE),
@@ -14,6 +14,11 @@ const MISPLACED_PARAMETERS: [(&str, &str, &str); 7] = [
     ("/v1/blobs/{blob_id}/proof", "wait", WAIT_ADVICE),
     (
         "/v1/apps/{app_id}/blocks/{sequence}/range-proof",
+        "wait",
+        WAIT_ADVICE,
+    ),
+    (
+        "/v1/apps/{app_id}/states/{sequence}/confirmation",
         "wait",
         WAIT_ADVICE,
     ),

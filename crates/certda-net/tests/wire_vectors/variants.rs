@@ -210,6 +210,11 @@ pub fn list_requests() -> Vec<Request> {
         },
         Request::ExchangeReservation(Some(create_reservation())),
         Request::StoreRecoveryNotice(RECOVERY_NOTICE),
+        Request::ConfirmState {
+            app_id: APP_ID,
+            sequence: 3,
+            header_hash: SubjectHash([0xc5; 32]),
+        },
     ]
 }
 
@@ -332,6 +337,7 @@ pub fn list_responses() -> Vec<Response> {
             boot_id: BOOT_ID,
             reservation: Some(create_reservation()),
         },
+        Response::StateSignature(Ed25519Signature([0xc6; 64])),
     ]
 }
 

@@ -12,6 +12,7 @@ mod expired_heads;
 mod peer_transport;
 mod retirement;
 mod seat;
+mod state_confirmation;
 mod suspension;
 
 pub(crate) use confirmation::BLOCKING_CONFIRMATION_TIMEOUT;

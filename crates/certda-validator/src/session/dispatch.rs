@@ -12,6 +12,7 @@ fn is_public_read(request: &Request) -> bool {
     matches!(
         request,
         Request::GetStates { .. }
+            | Request::ConfirmState { .. }
             | Request::ListApps { .. }
             | Request::GetStatus
             | Request::Ping
@@ -217,7 +218,12 @@ impl ValidatorSession {
                 app_id,
                 from,
                 count,
-            } => validator.read_states(app_id, from, count).await,
+            } => (validator.read_states(app_id, from, count).await).map(Response::States),
+            Request::ConfirmState {
+                app_id,
+                sequence,
+                header_hash,
+            } => validator.confirm_state(app_id, sequence, header_hash).await,
             Request::ListApps { after } => Ok(validator.list_apps(after, false)),
             Request::GetAmendments { after_epoch } => Ok(Response::Amendments(List(
                 validator.network.create_amendment_page(after_epoch),

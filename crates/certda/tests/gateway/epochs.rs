@@ -139,6 +139,42 @@ async fn the_status_of_an_idle_gateway_reports_no_halt_at_an_amendment() {
     }
 }
 
+#[tokio::test]
+async fn validators_confirm_only_the_stored_header_of_an_old_state() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    let app_path = format!("/v1/apps/{}", gateway.app_ids[0]);
+    let mut hashes: Vec<SubjectHash> = Vec::new();
+    for sequence in 0..2 {
+        expect_json(gateway.put_block(sequence, "block")).await;
+        // A state that is still pending at the amendments would be certified again in the last epoch.
+        let state = expect_json(gateway.get(&format!("{app_path}/states/{sequence}"))).await;
+        hashes.push(get_text(&state, "header_hash").parse().unwrap());
+    }
+    for _ in 0..2 {
+        amend_network(&network, 4).await;
+    }
+    let latest = network.create_client().update_network().await.unwrap();
+    network.run_localnet("kill 0");
+    let request_confirmation = |sequence: usize, hash: SubjectHash| {
+        gateway.get(&format!(
+            "{app_path}/states/{sequence}/confirmation?header_hash={hash}"
+        ))
+    };
+    for (sequence, hash) in hashes.iter().copied().enumerate() {
+        let body = expect_json(request_confirmation(sequence, hash)).await;
+        let bytes = hex::decode(get_text(&body, "confirmation")).unwrap();
+        let confirmation: StateConfirmation = decode(&bytes).unwrap();
+        assert_eq!(confirmation.epoch, Epoch(2));
+        assert_eq!(confirmation.verify(&latest, hash), Ok(()));
+        assert!(confirmation.verify(&latest, hashes[1 - sequence]).is_err());
+    }
+    for sequence in 0..3 {
+        let request = request_confirmation(sequence, SubjectHash([7; 32]));
+        expect_error(request, 404, "not_found").await;
+    }
+}
+
 /// A faulty validator can reveal a certified amendment to one client alone.
 #[tokio::test]
 async fn a_client_that_is_ahead_gives_the_validators_its_amendments() {
