@@ -239,9 +239,11 @@ Symmetric validators are merged. Scenarios marked * are ignored by default, and 
 | Model | n | Scenario | States |
 |---|--:|---|--:|
 | `agreement` | 4 | Two drafts and a liar, as in all its scenarios. Three attempts | 159,540 |
-| | 4 | Two attempts, a wipe, then A5 from every state | 197,847 |
+| | 4 | Two attempts, a wipe, then A5 from every state | 307,049 |
+| | 4 | Two attempts and two wipes | 356,101 |
 | | 4 | * Four attempts | 8,219,065 |
-| | 4 | * Three attempts, two wipes, then A5 | 21,528,202 |
+| | 4 | * Three attempts, a wipe, then A5 | 23,811,162 |
+| | 4 | * Three attempts and two wipes | 41,248,390 |
 | `handover`, an equivocating app | 4 | A new seat, a liar and a wipe | 14,517 |
 | | 4 | A new seat, a liar and a chained vote | 59,947 |
 | | 4 | Two new seats in a row, a liar and leaked keys | 142,439 |
@@ -292,7 +294,7 @@ and leaked keys; an honest chain of two headers with two new seats and leaked ke
 | `current_attempt` in a new epoch | Reset it, as first specified. Or keep it | Release 0.3.0 kept it, for a validator that approves in epoch e + 1, loses its disk and recovers in epoch e. It is now reset: a quorum of e + 1 has stored the reservation, so that full pass meets the later epoch, as it must for the locks |
 
 The `agreement` model calls `AgreementState` with real signatures, through a cache of its results, and a mutation alters the call's input or result.
-Before reservations were added, all four scenarios reached exactly the state counts above, as they did with the model's own rules. All 17 mutations are refuted.
+Before reservations were added, its scenarios reached exactly the state counts of the model's own rules. All 17 mutations are refuted.
 
 With 100 validators, on one core of a busy Zen 5 in the test profile, as the minimum of many calls in each of three alternating runs:
 

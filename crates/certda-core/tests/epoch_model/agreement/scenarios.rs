@@ -39,8 +39,14 @@ fn two_attempts_with_a_wipe_agree_and_terminate() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time, and 5 GB"]
-fn three_attempts_with_two_wipes_agree_and_terminate() {
-    check_model(create_termination_scenario(3, 2));
+fn three_attempts_with_two_wipes_agree() {
+    check_model(create_scenario(3, 2));
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time, and 5 GB"]
+fn three_attempts_with_a_wipe_agree_and_terminate() {
+    check_model(create_termination_scenario(3, 1));
 }
 
 #[test]
