@@ -21,9 +21,20 @@ The first version answered 404 for a true state that was still pending at two qu
 
 The request passes the validator's scheduler for anonymous reads and the gateway's shares of lookups, like the read of one state. It costs that read and one Ed25519 signature, so only the client caches the result.
 
-**Cost.** A read of an old state takes one more request, and a replay one for each batch of up to 100 ms or 8 MiB. Recent states cost nothing. A client needs a gateway of this release to read old states.
+**Cost.** A read of an old state takes one more request, and a replay one for each batch of up to 400 ms or 32 MiB. Recent states cost nothing. A client needs a gateway of this release to read old states.
 
-**What remains.** A forger can sign a true header again with another timestamp, so the times in an old certificate are still the gateway's word, like its claim that a block has expired.
+These are replays of old blocks from 7 validators on one busy machine, with a debug build, in four alternating runs. A proxy delayed each request to the gateway.
+
+| Blocks | Delay | Before | With confirmations | Requests for them |
+|---|---|---|---|---|
+| 2,400 of 1 KiB | 0 | 0.66 to 0.87 s | 0.96 to 1.15 s | 2 |
+| 2,400 of 1 KiB | 150 ms | 1.01 to 1.36 s | 1.34 to 1.65 s | 2 |
+| 1,200 of 128 KiB | 0 | 1.79 to 2.04 s | 1.64 to 1.81 s | 6 |
+| 1,200 of 128 KiB | 150 ms | 2.92 to 3.61 s | 3.70 to 4.31 s | 6 |
+
+With the ordinary batches of 100 ms or 8 MiB, 400 blocks of 128 KiB took 2.4 to 3.4 s instead of 1.1 to 2.5 s at that delay, so batches of old blocks are four times as large.
+
+**What remains.** A forger can sign a true header again with another timestamp, so the times in an old certificate are still the gateway's word, like its claim that a block has expired (`known_issue_a_forged_timestamp_of_an_old_state_is_refused`).
 A client whose network file is outdated does not know that an epoch is old. An old head that at most f correct validators store is readable only while liars sign for it too.
 
 **Tests.** "a forged head of an old epoch is refused", "a replay yields no forged old block below a true head" and "an idle app stays readable, and its confirmation is requested once" in `clients/typescript/test/following.test.ts`,

@@ -12,6 +12,8 @@ const MAX_BATCH_LENGTH = 2048;
 const BATCH_BYTES = 8 << 20;
 /** Or past this time, so that the gateway reads the next blocks while the client verifies these. */
 const BATCH_DURATION_MS = 100;
+/** Multiplies both limits for old blocks, since each batch of them waits for a round trip to the validators. */
+const OLD_BATCH_FACTOR = 4;
 
 export interface BlockFrame {
   certificate: Uint8Array;
@@ -27,11 +29,14 @@ export interface FrameBatch {
 export async function readFrameBatch(
   response: ResponseReader,
   maxBlobBytes: number,
+  expectsOldBlocks: boolean,
 ): Promise<FrameBatch> {
   const frames: BlockFrame[] = [];
-  const endTimeMs = performance.now() + BATCH_DURATION_MS;
+  const factor = expectsOldBlocks ? OLD_BATCH_FACTOR : 1;
+  const maxBatchBytes = factor * BATCH_BYTES;
+  const endTimeMs = performance.now() + factor * BATCH_DURATION_MS;
   try {
-    for (let batchBytes = 0; frames.length < MAX_BATCH_LENGTH && batchBytes < BATCH_BYTES;) {
+    for (let batchBytes = 0; frames.length < MAX_BATCH_LENGTH && batchBytes < maxBatchBytes;) {
       const header = new DataView((await response.readExactly(HEADER_BYTES)).buffer);
       if (header.getUint8(0) !== BLOCK_KIND) return { frames, hasMore: false };
       const [certificateLength, blockLength] = [

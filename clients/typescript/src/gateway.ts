@@ -14,6 +14,7 @@ import { readFrameBatch } from "./block-frames.js";
 import {
   computeBlobId,
   getNextSequence,
+  isOldCertificate,
   verifyBlob,
   verifyStateLink,
   type Certificate,
@@ -373,7 +374,9 @@ export class GatewayClient {
     const response = await this.#transport.openResponse(path, { isStream: true, signal });
     try {
       for (let hasMore = true; hasMore;) {
-        const batch = await readFrameBatch(response, this.network.maxStoredBlobBytes);
+        const { network } = this;
+        const isOld = previous !== undefined && isOldCertificate(network, previous);
+        const batch = await readFrameBatch(response, network.maxStoredBlobBytes, isOld);
         const results = await this.#verifier.verifyBatch(
           batch.frames.map((frame) => frame.certificate),
           signal,

@@ -366,3 +366,13 @@ test("a confirmation of a later epoch makes the client follow the amendments", a
   assert.equal((await client.getHead(APP_ID))?.epoch, 0);
   assert.equal(client.network.epoch, 3);
 });
+
+// Passes only while the assertion of the correct behavior fails.
+test("known_issue_a_forged_timestamp_of_an_old_state_is_refused", async (context) => {
+  const head = synthetic.certifyState(APP_ID, undefined, getState(0).bytes, 0, encodeU64(1n));
+  const client = await startGateway(context, { head }, { network: synthetic.network });
+  const certificate = await client.getHead(APP_ID).catch(() => undefined);
+  assert.throws(() => {
+    assert.notEqual(certificate?.timestampMs, 1n, "the client returned a forged timestamp");
+  }, /returned a forged timestamp/);
+});

@@ -115,6 +115,7 @@ export class SyntheticNetwork {
     previous: SyntheticState | undefined,
     bytes: Uint8Array,
     epoch = this.network.epoch,
+    timestamp = TIMESTAMP,
   ): SyntheticState {
     const sequence = previous ? previous.sequence + 1 : 0;
     const subject = concatBytes(
@@ -132,13 +133,18 @@ export class SyntheticNetwork {
       hexToBytes(this.network.id),
       Uint8Array.of(0),
       subject,
-      this.#signVotes("certda/v1/vote", concatBytes(Uint8Array.of(1), hash), epoch),
+      this.#signVotes("certda/v1/vote", concatBytes(Uint8Array.of(1), hash), epoch, timestamp),
     );
     return { sequence, hash, certificate, bytes };
   }
 
   /** The part of a certificate that follows its subject, from a random quorum. */
-  #signVotes(domain: string, statement: Uint8Array, epoch: number): Uint8Array {
+  #signVotes(
+    domain: string,
+    statement: Uint8Array,
+    epoch: number,
+    timestamp = TIMESTAMP,
+  ): Uint8Array {
     const signers = (this.#scalars[epoch] ?? [])
       .map((scalar, index) => ({ scalar, index, rank: Math.random() }))
       .sort((left, right) => left.rank - right.rank)
@@ -153,9 +159,9 @@ export class SyntheticNetwork {
       hexToBytes(this.network.id),
       encodeU64(BigInt(epoch)),
       statement,
-      TIMESTAMP,
+      timestamp,
     );
     const signature = signMessage(scalar % bls12_381.fields.Fr.ORDER, message, VOTE_TAG);
-    return concatBytes(TIMESTAMP, encodeU16(bitmap.length), encodeU16(epoch), bitmap, signature);
+    return concatBytes(timestamp, encodeU16(bitmap.length), encodeU16(epoch), bitmap, signature);
   }
 }
