@@ -7,7 +7,7 @@
 use crate::heartbeat::INTERVAL;
 use crate::link::Link;
 use crate::poll_schedule::PollSchedule;
-use futures::future::OptionFuture;
+use futures::future::{FutureExt, OptionFuture};
 use parking_lot::Mutex;
 use rustix::event::epoll::{self, CreateFlags, Event, EventData, EventFlags};
 use rustix::time::{
@@ -17,6 +17,7 @@ use rustix::time::{
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
+use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 use tokio::io::Interest;
@@ -107,10 +108,14 @@ impl PollerTask {
         })
     }
 
+    /// A failure aborts the process, like the panic of a job. The pool would otherwise look connected,
+    /// and neither read a response nor detect a silent validator.
     async fn run(mut self) {
-        // Only a runtime that shuts down fails, and that ends the links too.
-        let Err(error) = self.poll_sockets().await;
-        tracing::debug!(%error, "the pool's poller ended");
+        // The panic hook has printed a panic's message.
+        if let Ok(Err(error)) = AssertUnwindSafe(self.poll_sockets()).catch_unwind().await {
+            eprintln!("the poller of a connection pool has failed: {error}");
+        }
+        std::process::abort();
     }
 
     async fn poll_sockets(&mut self) -> io::Result<std::convert::Infallible> {
@@ -135,7 +140,11 @@ impl PollerTask {
         }
         tokio::select! {
             biased;
-            guard = self.outer_epoll.readable() => guard?.clear_ready(),
+            guard = self.outer_epoll.readable() => match guard {
+                Ok(mut guard) => guard.clear_ready(),
+                // The runtime is shutting down, and drops this task.
+                Err(_) => std::future::pending().await,
+            },
             () = self.schedule.has_changed.notified() => {}
             Some(()) = OptionFuture::from(wake_at.map(sleep_until)) => {}
         }
@@ -148,6 +157,7 @@ impl PollerTask {
         // More batches than every socket takes once would let a flood keep the thread.
         let mut has_events = false;
         for _ in 0..=self.links.len() / EVENT_BATCH_LENGTH {
+            // With a timeout of zero, no signal interrupts it.
             let (events, _) = epoll::wait(&self.sockets, &mut buffer, Some(&Timespec::default()))?;
             has_events |= !events.is_empty();
             // Responses to single calls can be large, so the links' tasks decrypt them in parallel.
@@ -206,6 +216,28 @@ mod tests {
     use super::*;
     use std::io::Write;
     use std::os::unix::net::UnixStream;
+    use std::os::unix::process::ExitStatusExt;
+
+    #[tokio::test]
+    async fn a_failure_of_the_poller_aborts_the_process() {
+        const CHILD_VARIABLE: &str = "CERTDA_TEST_FAILING_POLLER";
+        if std::env::var_os(CHILD_VARIABLE).is_some() {
+            let (current, maximum) = (Some(0), Some(0));
+            let no_core_dump = rustix::process::Rlimit { current, maximum };
+            rustix::process::setrlimit(rustix::process::Resource::Core, no_core_dump).unwrap();
+            let mut task = PollerTask::new(Arc::default(), Vec::new()).unwrap();
+            // `epoll_wait` refuses a descriptor that is no epoll instance.
+            task.sockets = Arc::new(UnixStream::pair().unwrap().0.into());
+            return task.run().await;
+        }
+        let output = std::process::Command::new(std::env::current_exe().unwrap())
+            .args(["a_failure_of_the_poller_aborts_the_process", "--nocapture"])
+            .env(CHILD_VARIABLE, "1")
+            .output()
+            .unwrap();
+        assert_eq!(output.status.signal(), Some(libc::SIGABRT), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains("connection pool has failed"));
+    }
 
     #[tokio::test]
     async fn a_message_that_arrives_as_a_pause_ends_is_read() {

@@ -7,6 +7,7 @@ use aws_lc_rs::signature::Ed25519KeyPair;
 use certda_core::{
     ChannelBinding, Ed25519PublicKey, Ed25519SecretKey, NetworkId, SmallOrderKeyError,
 };
+use futures::stream::{FuturesUnordered, StreamExt};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs as provider, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, alg_id};
@@ -24,6 +25,8 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+/// Covers a connection and its handshake between continents, so that few validators get two.
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(750);
 const PROTOCOL_NAME: &str = "certda/4";
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-certda-channel-binding";
 /// Long, because a server that has just started does the handshakes of all its clients at once.
@@ -85,23 +88,31 @@ pub(crate) async fn open_unpinned_stream(
         .0)
 }
 
-/// Returns the first successful `handshake`. A handshake's error says more than a refused connection.
+/// Returns the first successful `handshake`. The next address is tried after each failure, and after
+/// `NEXT_ADDRESS_DELAY` without one. A handshake's error says more than a refused connection.
 async fn try_addresses<T, F: Future<Output = Result<T, ConnectError>>>(
     addresses: &[SocketAddr],
     handshake: impl Fn(TcpStream) -> F,
 ) -> Result<T, ConnectError> {
     let mut connect_error = io::Error::other("the host name has no IP address");
     let mut handshake_error = None;
-    for &address in addresses {
-        match connect_address(address).await {
-            Ok(socket) => match handshake(socket).await {
-                Ok(stream) => return Ok(stream),
-                Err(error) => handshake_error = Some(error),
+    let (mut addresses, mut attempts) = (addresses.iter(), FuturesUnordered::new());
+    loop {
+        if let Some(&address) = addresses.next() {
+            let handshake = &handshake;
+            attempts.push(async move { Ok(handshake(connect_address(address).await?).await) });
+        }
+        tokio::select! {
+            biased;
+            result = attempts.next() => match result {
+                Some(Ok(Ok(stream))) => return Ok(stream),
+                Some(Ok(Err(error))) => handshake_error = Some(error),
+                Some(Err(error)) => connect_error = error,
+                None => return Err(handshake_error.unwrap_or(connect_error.into())),
             },
-            Err(error) => connect_error = error,
+            () = tokio::time::sleep(NEXT_ADDRESS_DELAY), if addresses.len() > 0 => {}
         }
     }
-    Err(handshake_error.unwrap_or(connect_error.into()))
 }
 
 /// [`open_raw_stream`] on a connected `socket`.
@@ -312,5 +323,21 @@ mod tests {
         };
         let address = try_addresses(&addresses, handshake).await.unwrap();
         assert_eq!(address, addresses[2]);
+    }
+
+    #[tokio::test]
+    async fn the_next_address_is_tried_while_a_handshake_is_unanswered() {
+        let silent_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let silent_address = silent_listener.local_addr().unwrap();
+        let addresses = [silent_address, start_server(None).await];
+        let handshake = |socket: TcpStream| async move {
+            match socket.peer_addr()? {
+                address if address == silent_address => std::future::pending().await,
+                address => Ok(address),
+            }
+        };
+        let attempt = try_addresses(&addresses, handshake);
+        let result = tokio::time::timeout(Duration::from_secs(60), attempt).await;
+        assert_eq!(result.unwrap().unwrap(), addresses[1]);
     }
 }
