@@ -101,14 +101,7 @@ impl Validator {
     /// the apps whose grants the amendment has not kept (V4).
     pub(crate) fn rank_stored_grants(self: &Arc<Self>) {
         let network = &self.network.get_latest();
-        let admin_epoch = network.find_admin_epoch();
-        if admin_epoch == Epoch::FIRST {
-            return;
-        }
-        let grants: Vec<_> = (self.log.lock_apps().list_apps(None))
-            .filter(|(_, state)| state.grant_standing.verified_in < admin_epoch)
-            .filter_map(|(_, state)| state.grant.clone())
-            .collect();
+        let grants = (self.log).list_grants_verified_before(network.find_admin_epoch());
         // The app's own grant may be a kept one that a discarded one had outranked.
         let accounts =
             (grants.iter()).filter_map(|grant| self.admission.find_account(grant.app_id));

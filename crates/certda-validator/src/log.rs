@@ -5,8 +5,9 @@ use crate::group_commit::GroupCommit;
 use crate::tuning::RECORDS_PER_MAINTENANCE;
 use crate::uncommitted_states::UncommittedStates;
 use crate::validator::to_refusal;
-use certda_core::{AppId, AppState, Record, Refusal};
+use certda_core::{AppGrant, AppId, AppState, Epoch, Record, Refusal};
 use certda_store::{EncodedRecord, LogPosition, SpaceClass, Store};
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,6 +24,8 @@ pub(crate) struct Log {
     record_count: AtomicU64,
     /// The append that takes `record_count` to this signals `needs_maintenance`.
     maintenance_record_count: AtomicU64,
+    /// No stored grant was verified in an earlier epoch. Changed only under a guard of `apps`.
+    min_grant_epoch: Mutex<Epoch>,
     pub needs_maintenance: Notify,
     pub group_commit: GroupCommit,
 }
@@ -35,6 +38,7 @@ impl Log {
             uncommitted_states: UncommittedStates::default(),
             record_count: AtomicU64::new(0),
             maintenance_record_count: AtomicU64::new(RECORDS_PER_MAINTENANCE),
+            min_grant_epoch: Mutex::new(Epoch::FIRST),
             needs_maintenance: Notify::new(),
             group_commit: GroupCommit::default(),
         }
@@ -47,6 +51,23 @@ impl Log {
     /// Unlike [`Self::lock_apps`], delays few other apps.
     pub fn lock_app(&self, app_id: AppId) -> AppGuard<'_> {
         self.apps.lock_one(app_id)
+    }
+
+    /// The stored grants that were last verified before `epoch`. Once there is none, it locks no app
+    /// until another grant is stored.
+    pub fn list_grants_verified_before(&self, epoch: Epoch) -> Vec<AppGrant> {
+        if *self.min_grant_epoch.lock() >= epoch {
+            return Vec::new();
+        }
+        let apps = self.lock_apps();
+        let grants: Vec<_> = (apps.list_apps(None))
+            .filter(|(_, state)| state.grant_standing.verified_in < epoch)
+            .filter_map(|(_, state)| state.grant.clone())
+            .collect();
+        if grants.is_empty() {
+            *self.min_grant_epoch.lock() = epoch;
+        }
+        grants
     }
 
     pub fn get_record_count(&self) -> u64 {
@@ -100,7 +121,12 @@ impl Log {
                 self.needs_maintenance.notify_one();
             }
         }
-        records.iter().for_each(|record| guard.apply_record(record));
+        for record in records {
+            guard.apply_record(record);
+            if let Record::Grant(_) | Record::RankedGrant { .. } = record {
+                *self.min_grant_epoch.lock() = Epoch::FIRST;
+            }
+        }
         Ok(LogPosition(self.get_record_count()))
     }
 
@@ -149,17 +175,37 @@ impl Log {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use certda_core::testing::create_network_with_retention;
-    use certda_core::{BlobId, Timestamp, ValidatorIndex};
+    use certda_core::testing::{create_admin_key, create_network_with_retention};
+    use certda_core::{BlobId, NetworkId, Quota, Timestamp, ValidatorIndex};
     use certda_store::MemoryDisk;
     use futures::FutureExt;
+    use std::time::Duration;
 
-    #[test]
-    fn a_burst_of_records_signals_maintenance_without_a_timer() {
+    fn create_log() -> Log {
         let (network, disk) = (create_network_with_retention(4, None), MemoryDisk::new());
         Store::initialize(&disk, &network, ValidatorIndex(0)).unwrap();
         let opened = Store::open(Arc::new(disk), network, ValidatorIndex(0)).unwrap();
-        let log = Log::new(Arc::new(opened.store), opened.apps);
+        Log::new(Arc::new(opened.store), opened.apps)
+    }
+
+    #[test]
+    fn grants_are_scanned_again_only_after_a_new_one() {
+        let (log, epoch, app_id) = (Arc::new(create_log()), Epoch(1), AppId([1; 32]));
+        assert_eq!(log.list_grants_verified_before(epoch), []);
+        let (mut state, own_log) = (log.lock_app(app_id), log.clone());
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || sender.send(own_log.list_grants_verified_before(epoch)));
+        assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(vec![]));
+        let (key, quota) = (create_admin_key(), Quota::default());
+        let grant = AppGrant::sign(&key, NetworkId::ZERO, app_id, String::new(), 0, quota);
+        (log.append(&mut state, &[Record::Grant(grant.clone())])).unwrap();
+        drop(state);
+        assert_eq!(log.list_grants_verified_before(epoch), [grant]);
+    }
+
+    #[test]
+    fn a_burst_of_records_signals_maintenance_without_a_timer() {
+        let log = create_log();
         let records = [Record::Promise {
             blob_id: BlobId::ZERO,
             timestamp: Timestamp(1),
