@@ -1,12 +1,22 @@
-# An outage was reported as an overload
+# Outages and slow syncs that had ended were reported as an overload
 
-**Found by** an independent check of the promises. Just after an outage, a gateway refused new writes with 429. During one, the calls behind the first got `Overloaded`.
+**Found by** an independent test of the writer's pacing, which compared it with release 0.3.0.
 
-**Cause.** The latencies of the writes that spanned the outage entered the estimate by which a writer refuses calls. A full window gave one error, whatever had filled it.
+**Symptom.** Calls got `Overloaded` during the second of two close outages, and after syncs of 4 s had become fast again.
 
-**Fix.** A latency of over eight times the previous one does not enter the estimate. If no write of the client has got a quorum for half of the timeout, a waiting call gets `Timeout`, which is 503 at a gateway.
+**Cause.** The write that spanned the first outage started a probe, which held the backlog through the gap. A call that then missed its start counted only the second outage.
+And the latency estimate fell by an eighth for each sample, while the calls that it refused gave none.
 
-**Cost.** A queue that grows suddenly is judged one write later. A client whose only writes queue for half of its timeout also reports `Timeout`.
+**Fix.** A latency above eight times the previous one starts no probe, as it already entered no estimate, and counts toward the half timeout after which a call reports `Timeout`.
+An upload that takes under an eighth of the estimate restarts it.
 
-**Tests.** `a_latency_that_spans_an_outage_does_not_enter_the_estimate` and `calls_that_wait_in_an_outage_do_not_report_an_overload`.
-`a_call_whose_block_a_takeover_has_taken_is_not_overloaded` now tells the sent call from the unsent one by the stage of their `Timeout`.
+| 10 apps, 4 validators, one run each on a busy machine | Certified before | After |
+|---|---|---|
+| Two validators paused twice for 12 s, 0.1 s apart | 327 of 400 | 400 |
+| Syncs of 4 s for 17 s | 328 of 450 | 419. The others were not sent, and got `Timeout` |
+
+The changes were not measured one by one.
+
+**Cost.** Separate clients that fill a link within one upload start to probe one upload later.
+
+**Tests.** `calls_that_wait_through_two_outages_do_not_report_an_overload` and `a_backlog_is_not_refused_once_an_upload_shows_that_slow_syncs_have_ended`.

@@ -155,7 +155,10 @@ impl Validator {
         let (blob_id, window) = (upload.subject.stored_blob_id(), self.check_window(&upload));
         let recent = self.store.get_recent_fragment(blob_id);
         let usable = recent.filter(|stored| self.store.can_extend_promise(stored, window.promised));
-        let delay = self.charge_upload(account, &mut upload, usable)?;
+        // A wait for the quota would hold buffers that the connection's other apps need. The upload is
+        // charged all the same, so the app's rate is no higher.
+        let skips_delay = connection.is_shared() && !account.get_debt().is_zero();
+        let delay = self.charge_upload(account, &mut upload, usable)? * u32::from(!skips_delay);
         if delay.is_zero()
             && let Ok(_order) = account.order.try_lock()
         {

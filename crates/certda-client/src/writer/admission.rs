@@ -3,7 +3,9 @@
 //!
 //! See journal/writer-window.md.
 
-use super::congestion_window::{CongestionWindow, WindowPermit, WriteRequest, is_steady_latency};
+use super::congestion_window::{
+    CongestionWindow, WindowPermit, WriteRequest, is_latency_spike, is_steady_latency,
+};
 use super::context::Context;
 use super::error::WriteError;
 use super::pacing::Pacer;
@@ -394,6 +396,7 @@ impl Permit {
         let latency = self.started_at.elapsed();
         self.previous_latency.is_some_and(|previous| {
             !is_steady_latency(latency, previous)
+                && !is_latency_spike(latency, previous)
                 && (latency > timeout / BLOCK_ROUND_TRIP_COUNT
                     || previous.min(latency) > timeout / STANDING_QUEUE_DIVISOR)
         })

@@ -275,7 +275,9 @@ impl QuorumCollector {
                 // The validator keeps an upload that outlasted the vote window.
                 Refusal::OutsideVoteWindow { .. } | Refusal::Fenced { .. } => next.fragment = false,
                 Refusal::QuotaExceeded { retry_after_ms } => {
-                    delay = delay.max(Duration::from_millis(*retry_after_ms).min(MAX_RETRY_AFTER));
+                    // With the backoff, a full window of retries stays within the refusals that a
+                    // validator allows an app before it pauses the connection.
+                    delay += Duration::from_millis(*retry_after_ms).min(MAX_RETRY_AFTER);
                 }
                 _ => {}
             }

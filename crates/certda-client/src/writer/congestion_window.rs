@@ -25,7 +25,7 @@ const TIMEOUT_DIVISOR: u32 = 5;
 /// A latency within this fraction of the last one before its write is no such queue, and doubles that cap.
 const STEADY_LATENCY_DIVISOR: u32 = 64;
 /// A latency above this multiple of the last one before its write may be an outage that has ended,
-/// so it does not enter the estimate. The next write shows whether it lasts.
+/// so it neither enters the estimate nor starts a probe. The next write shows whether it lasts.
 const SPIKE_FACTOR: u32 = 8;
 /// One round trip raises the window to at most this multiple of the bytes in flight.
 const MAX_GAIN: f64 = 4.0;
@@ -64,6 +64,10 @@ pub(super) fn is_steady_latency(latency: Duration, previous_latency: Duration) -
     latency.abs_diff(previous_latency) <= latency / STEADY_LATENCY_DIVISOR
 }
 
+pub(super) fn is_latency_spike(latency: Duration, previous_latency: Duration) -> bool {
+    !previous_latency.is_zero() && latency > SPIKE_FACTOR * previous_latency
+}
+
 impl LatencyEstimate {
     fn record_sample(&mut self, latency: Duration, is_first: bool, is_steady: bool) {
         self.deviation = match is_first {
@@ -96,16 +100,27 @@ struct WindowState {
     overloaded_at: Option<Instant>,
     /// Since then, writes have been in flight or have timed out, and none has got a quorum.
     awaiting_since: Option<Instant>,
-    /// The bytes in flight of each app that has any.
-    apps: BTreeMap<AppId, u64>,
+    /// The end and the latency of the last write that may have spanned an outage.
+    last_spike: Option<(Instant, Duration)>,
+    /// Each app that has bytes in flight.
+    apps: BTreeMap<AppId, AppWrites>,
     waiters: BTreeMap<WaiterKey, Waiter>,
     arrival_count: u64,
+    start_count: u64,
+}
+
+struct AppWrites {
+    in_flight_bytes: u64,
+    /// The app's permits with a lower index have left the window.
+    first_index: u64,
 }
 
 /// A write in flight.
 pub(super) struct WindowPermit {
     window: CongestionWindow,
     request: WriteRequest,
+    /// In the order of all starts.
+    index: u64,
     started_at: Instant,
     /// At its start, with its own.
     in_flight_bytes: u64,
@@ -130,9 +145,11 @@ impl Default for WindowState {
             latency: LatencyEstimate::default(),
             overloaded_at: None,
             awaiting_since: None,
+            last_spike: None,
             apps: BTreeMap::new(),
             waiters: BTreeMap::new(),
             arrival_count: 0,
+            start_count: 0,
         }
     }
 }
@@ -141,7 +158,7 @@ impl WindowState {
     /// A state, and an app within its equal share, may exceed the window by as much again. So they do
     /// not wait behind other uploads, which get only what they leave.
     fn has_room(&self, request: &WriteRequest) -> bool {
-        let app_bytes = self.apps.get(&request.app_id).copied();
+        let app_bytes = (self.apps.get(&request.app_id)).map(|app| app.in_flight_bytes);
         let app_count = self.apps.len() + usize::from(app_bytes.is_none());
         let has_priority = request.upload_bytes.is_none()
             || app_bytes.unwrap_or(0) + request.compute_cost()
@@ -155,6 +172,12 @@ impl WindowState {
 
     fn is_in_outage(&self, timeout: Duration) -> bool {
         (self.awaiting_since).is_some_and(|time| time.elapsed() >= timeout / 2)
+    }
+
+    /// The latency of a spike that has ended within half of `timeout`, or zero.
+    fn get_recent_spike(&self, timeout: Duration) -> Duration {
+        let spike = (self.last_spike).filter(|(ended_at, _)| ended_at.elapsed() < timeout / 2);
+        spike.map_or(Duration::ZERO, |(_, latency)| latency)
     }
 
     /// The first that has room or was cancelled.
@@ -173,9 +196,18 @@ impl WindowState {
             if base_latency.is_none() && latency > QUEUEING_TARGET {
                 self.window_bytes = self.window_bytes.min(write.in_flight_bytes);
             }
-            let previous_latency = write.previous_latency;
-            if previous_latency.is_zero() || latency <= SPIKE_FACTOR * previous_latency {
-                (self.latency).record_sample(latency, base_latency.is_none(), is_steady);
+            if is_latency_spike(latency, write.previous_latency) {
+                // The writes that end together with the longest one have waited for less.
+                let previous = self.get_recent_spike(write.request.timeout);
+                if latency > previous {
+                    self.last_spike = Some((Instant::now(), latency));
+                }
+            } else {
+                // Refused calls give no samples, so an estimate would outlast the end of its cause.
+                let is_outdated = write.request.upload_bytes.is_some()
+                    && SPIKE_FACTOR * latency < self.latency.mean;
+                let is_first = base_latency.is_none() || is_outdated;
+                self.latency.record_sample(latency, is_first, is_steady);
             }
             self.latency.last = latency;
             self.base_latency = Some(base_latency.map_or(latency, |base| base.min(latency)));
@@ -214,9 +246,11 @@ impl CongestionWindow {
         self.0.lock().latency
     }
 
-    /// Whether the writes have got no quorum for half of `timeout`.
+    /// Whether the writes have got no quorum for half of `timeout`, in one outage or in two close ones.
     pub(super) fn is_in_outage(&self, timeout: Duration) -> bool {
-        self.0.lock().is_in_outage(timeout)
+        let state = self.0.lock();
+        (state.awaiting_since)
+            .is_some_and(|time| time.elapsed() + state.get_recent_spike(timeout) >= timeout / 2)
     }
 
     /// Waits for the write's turn. Cancel safe.
@@ -245,14 +279,32 @@ impl CongestionWindow {
         }
     }
 
+    /// More than `f` validators have refused a write because of its app's own limits. The app's writes
+    /// then wait for those and not for the path, so they leave the window, and their latencies are no samples.
+    pub(super) fn release_app_writes(&self, app_id: AppId) {
+        let mut state = self.0.lock();
+        if let Some(app) = state.apps.remove(&app_id) {
+            state.in_flight_bytes -= app.in_flight_bytes;
+            state.awaiting_since = (state.in_flight_bytes > 0).then(Instant::now);
+            self.start_waiters(state);
+        }
+    }
+
     fn start_write(&self, state: &mut WindowState, request: WriteRequest) -> WindowPermit {
         let cost = request.compute_cost();
-        *state.apps.entry(request.app_id).or_default() += cost;
+        let index = state.start_count;
+        state.start_count += 1;
+        let app = state.apps.entry(request.app_id).or_insert(AppWrites {
+            in_flight_bytes: 0,
+            first_index: index,
+        });
+        app.in_flight_bytes += cost;
         state.in_flight_bytes += cost;
         state.awaiting_since.get_or_insert_with(Instant::now);
         WindowPermit {
             window: self.clone(),
             request,
+            index,
             started_at: Instant::now(),
             in_flight_bytes: state.in_flight_bytes,
             is_probe: state.window_bytes <= cost,
@@ -292,18 +344,21 @@ impl WindowPermit {
 impl Drop for WindowPermit {
     fn drop(&mut self) {
         let mut state = self.window.0.lock();
-        state.update_window(self);
         let cost = self.request.compute_cost();
+        match state.apps.entry(self.request.app_id) {
+            Entry::Occupied(mut app) if app.get().first_index <= self.index => {
+                app.get_mut().in_flight_bytes -= cost;
+                if app.get().in_flight_bytes == 0 {
+                    app.remove();
+                }
+            }
+            _ => return,
+        }
+        state.update_window(self);
         state.in_flight_bytes -= cost;
         let is_empty = state.in_flight_bytes == 0;
         if self.has_quorum || (is_empty && !state.is_in_outage(self.request.timeout)) {
             state.awaiting_since = (!is_empty).then(Instant::now);
-        }
-        if let Entry::Occupied(mut app_bytes) = state.apps.entry(self.request.app_id) {
-            *app_bytes.get_mut() -= cost;
-            if *app_bytes.get() == 0 {
-                app_bytes.remove();
-            }
         }
         self.window.start_waiters(state);
     }

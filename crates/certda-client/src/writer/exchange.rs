@@ -449,6 +449,15 @@ impl Exchange {
             if refusal_count > context.thresholds().max_faulty() {
                 (context.client.congestion_window).record_overload(self.attempt.started_at);
             }
+            let is_app_limit = |own: &Refusal| {
+                matches!(
+                    own,
+                    Refusal::QuotaExceeded { .. } | Refusal::TooManyUnresolved { .. }
+                )
+            };
+            if self.collector().count_refusals(is_app_limit) > context.thresholds().max_faulty() {
+                (context.client.congestion_window).release_app_writes(context.app_id);
+            }
             self.start_head_check();
             self.start_blob_fetch();
         }

@@ -107,6 +107,34 @@ async fn an_app_whose_writes_stall_does_not_block_the_others() {
     }
 }
 
+/// The writers' grants have a higher quota than the validators allow, as after a cut or beside a second process.
+#[tokio::test(start_paused = true)]
+async fn apps_above_their_quota_do_not_delay_the_others() {
+    let apps = open_apps(6);
+    for (_, writer) in &apps {
+        post_block(writer, 0).await.unwrap();
+    }
+    let ((_, light_writer), refused_apps) = apps.split_first().unwrap();
+    let post_refused_blobs = async |(cluster, writer): &(Arc<Cluster>, Writer)| {
+        let retry_after_ms = 20_000;
+        cluster.set_fault(
+            ALL,
+            Fault::Refuses(Refusal::QuotaExceeded { retry_after_ms }),
+        );
+        join_all((0..8).map(|number| writer.post_blob(vec![number; 128 << 10].into()))).await
+    };
+    let post_light_blocks = async {
+        // The refused uploads have left the uplink by then, and are repeated after 10 s.
+        sleep(6 * SECOND).await;
+        offer_blocks(light_writer, false, 30, SECOND / 10).await
+    };
+    let refused_posts = join_all(refused_apps.iter().map(post_refused_blobs));
+    for (result, latency) in join(refused_posts, post_light_blocks).await.1 {
+        result.unwrap();
+        assert!(latency < SECOND / 10, "{latency:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn only_more_than_f_overloaded_validators_halve_the_window() {
     for (overloaded_count, expected_upload_count) in [(2, 40), (3, 8)] {

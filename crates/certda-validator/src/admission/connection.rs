@@ -57,6 +57,7 @@ struct State {
     buffered_bytes: usize,
     /// Indexed by [`Share`].
     share_bytes: [usize; SHARE_COUNT],
+    app_count: usize,
     /// The unused guaranteed frames, indexed by [`Lane`].
     free_frame_counts: [usize; 2],
     /// No frame is read until then, because of refused requests.
@@ -106,9 +107,16 @@ impl ConnectionAccount {
 
     /// Called for each app that proves its key on the connection.
     pub fn add_guaranteed_frames(&self) {
-        for count in &mut self.state.lock().free_frame_counts {
+        let mut state = self.state.lock();
+        state.app_count += 1;
+        for count in &mut state.free_frame_counts {
             *count += GUARANTEED_FRAMES_PER_APP;
         }
+    }
+
+    /// Whether several apps have proved their keys on the connection.
+    pub fn is_shared(&self) -> bool {
+        self.state.lock().app_count > 1
     }
 
     pub(super) fn take_guaranteed_frame(&self, lane: Lane) -> bool {

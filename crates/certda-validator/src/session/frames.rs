@@ -46,12 +46,15 @@ impl SessionState {
 
     /// Charges a refused frame to the connection's app with the least debt for refusals, and pauses the
     /// connection for that debt. So only a holder of all its apps' keys can lengthen the pause.
+    ///
+    /// On a shared connection the frame's size costs nothing. A writer cannot know that its quota was cut
+    /// or spent elsewhere, and two of its large uploads would pause the other apps for seconds.
     pub(super) fn charge_wasted_frame(&self, connection: &ConnectionAccount, frame_bytes: usize) {
         let apps = || self.list_current_apps().map(|app| &app.account);
         let payer = (apps().find(|app| app.get_refusal_delay().is_zero()))
             .or_else(|| apps().min_by_key(|app| app.get_refusal_delay()));
         if let Some(payer) = payer {
-            payer.charge_refusal(frame_bytes);
+            payer.charge_refusal(frame_bytes * usize::from(!connection.is_shared()));
             if apps().all(|app| !app.get_refusal_delay().is_zero()) {
                 connection.pause(payer.get_refusal_delay());
             }

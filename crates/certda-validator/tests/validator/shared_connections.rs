@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use certda_core::*;
-use certda_net::ConnectionOwner;
+use certda_net::{ConnectionOwner, Environment};
 use futures::FutureExt;
 use futures::future::join_all;
 use std::time::Duration;
@@ -119,4 +119,60 @@ async fn a_read_flood_of_the_first_app_leaves_a_shared_connection_its_share() {
         2 * gateway_count > flood_count,
         "{gateway_count} and {flood_count}"
     );
+}
+
+/// Sends a blob's fragment in a frame of `frame_bytes`, and returns the response.
+async fn upload_blob(fixture: &Fixture, app: &App, size: usize, frame_bytes: usize) -> Response {
+    let fragment = app.encode_blob(size).get_fragment(VALIDATOR);
+    let admission = app
+        .session
+        .clone()
+        .admit_frame(describe_upload(frame_bytes));
+    let _permit = admission.await.unwrap();
+    let blob_id = fixture.network.codec().compute_blob_id(&fragment.header);
+    let proposal = BlobProposal::sign(&app.key, fixture.network.id(), blob_id, fixture.host.now());
+    let request = Request::Propose(Proposal {
+        body: ProposalBody::Blob(proposal),
+        fragment: Some(fragment),
+        hash_hint: None,
+    });
+    app.session.clone().handle_request(request, false).await
+}
+
+/// Returns an app with a quota of 1 KiB a second, and another app on its connection.
+async fn connect_apps_with_small_quota(fixture: &Fixture) -> (App, App) {
+    let quota = Quota {
+        bytes_per_second: 1 << 10,
+        requests_per_second: 1000,
+    };
+    let limited_app = fixture.connect_app_with_quota(1, 0, quota).await;
+    let other_app = fixture.add_app(&limited_app, 2).await;
+    (limited_app, other_app)
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_uploads_above_the_quota_do_not_pause_a_shared_connection() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let (limited_app, other_app) = connect_apps_with_small_quota(&fixture).await;
+    upload_blob(&fixture, &limited_app, 64 << 10, 64 << 10).await;
+    for _ in 0..8 {
+        let response = upload_blob(&fixture, &limited_app, 1, 32 << 20).await;
+        assert!(
+            matches!(response, Response::Refused(Refusal::QuotaExceeded { .. })),
+            "{response:?}"
+        );
+        assert!(is_frame_admitted(&other_app));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_in_debt_does_not_hold_the_buffers_of_a_shared_connection() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let (limited_app, _) = connect_apps_with_small_quota(&fixture).await;
+    // The burst of 8 s, and a debt of 0.49 s.
+    upload_blob(&fixture, &limited_app, (8 << 10) + 500, 8 << 10).await;
+    let started_at = Instant::now();
+    let response = upload_blob(&fixture, &limited_app, 1, 32 << 20).await;
+    assert!(matches!(response, Response::Vote(_)), "{response:?}");
+    assert!(started_at.elapsed() < Duration::from_millis(100));
 }
