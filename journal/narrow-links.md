@@ -14,8 +14,10 @@ The transport counts each connection's bytes as they arrive. Without that, a lar
 | While more than `f` validators are awaited, only silence is late | One of them is correct. The latency and the rate up to then are therefore no liar's choice |
 | The rest are late below a sixth of the median response's rate, and always after 8 times that latency, or 2 s | TCP shares a link unevenly. Liars could raise a median without bound, one answer after another |
 | While the fetch keeps half of its measured rate, starved connections are awaited, and a miss adds no spare request | A further request on a full link gains nothing |
+| If the rest lose a quarter of the rate for long, those below half of the median rate are late | The link is not their limit |
 | If the rest together would miss the deadline, every request is late after 2 s | [Slow validators failed reads](bugs/slow-validators-time-out-a-large-read.md) that the others could serve |
 | All replays of a reader may request what arrived in the last second | It starts at one block, doubles with each round trip, and needs no estimate of the round trip |
+| A fetch that other fetches did not delay counts four times | [Distant validators](bugs/read-ahead-with-late-answers.md) left the link idle |
 | Each replay learns its own block size from one block | One app's small blocks made another request hundreds of large ones |
 | A batch of a replay or of repair goes on past the timeout while fragments arrive, up to a limit | 64 MiB take 57 s at 10 Mbit/s, and the default timeout is 30 s. Single reads did so too when the tables below were measured. That was reverted, since the manual promises that the timeout bounds each call |
 | A range reserves its read-ahead batch by batch | Its memory follows the link too, so ranges need not preempt each other |

@@ -23,6 +23,7 @@ Behind 10 Mbit/s in virtual time, the first version downloaded at most 1.05 time
 **A second fix.** Another independent test added a round trip of 200 ms, and the slow repairer kept its blob for 30 s. A probe's time includes the round trip, so 128 KiB showed 640 kB/s at most.
 Subtracting the round trip would not cover TCP's slow start. Instead, the probe is judged as a rival of the repairers. If it adds to their rate, or exceeds it, the link was not full, and the probe is repeated at twice the size.
 That ends when it displaces them, gains less than a quarter, or has four times their rate. In virtual time the repair takes 9 s, and 9.5 s behind a repairer with 400 kB/s.
+On real sockets it took 9.6 s, and the rebuild of 16 blobs behind 10 Mbit/s downloaded 1.07 times what it lost, in one run each.
 
 A liar also kept its batch with a fifth of the link. That tolerance is needed for samples, which overstate the rate after a lost packet. A probe cannot overstate it, so the senders together must now reach half of a probe's rate.
 

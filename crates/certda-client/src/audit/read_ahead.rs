@@ -17,6 +17,11 @@ pub(super) fn count_blob_bytes(outcome: &FetchOutcome) -> Option<usize> {
     Some(size + BLOB_OVERHEAD_BYTES)
 }
 
+/// The charge of the largest blob in the reader's latest fetch, which may be another app's.
+pub(super) fn estimate_blob_bytes(reader: &Reader) -> Option<usize> {
+    (reader.get_blob_size_estimate()).map(|size| size + BLOB_OVERHEAD_BYTES)
+}
+
 /// The charge of the largest blob in one replay's latest fetch. Other apps' sizes say nothing about it.
 #[derive(Default)]
 pub(super) struct BlobSizeEstimate {
@@ -97,8 +102,22 @@ impl Auditor {
         max_blob_count: usize,
     ) -> Option<BatchMemory> {
         let max_blob_count = blob_bytes.map_or(1, |_| max_blob_count);
-        let other_size = self.reader.get_blob_size_estimate();
-        let blob_bytes = (blob_bytes.or(other_size.map(|size| size + BLOB_OVERHEAD_BYTES)))
+        let is_size_known = blob_bytes.or(estimate_blob_bytes(&self.reader)).is_some();
+        let memory = self.reserve_blobs(blob_bytes, max_blob_count).await?;
+        if is_size_known || estimate_blob_bytes(&self.reader).is_none() {
+            return Some(memory);
+        }
+        // Otherwise replays that start together would read their first blobs two at a time.
+        drop(memory);
+        self.reserve_blobs(blob_bytes, max_blob_count).await
+    }
+
+    async fn reserve_blobs(
+        &self,
+        blob_bytes: Option<usize>,
+        max_blob_count: usize,
+    ) -> Option<BatchMemory> {
+        let blob_bytes = (blob_bytes.or(estimate_blob_bytes(&self.reader)))
             .unwrap_or(self.buffer_bytes.div_ceil(2));
         let plan_batch = |batch_bytes: usize| {
             let blob_count = (batch_bytes / blob_bytes).clamp(1, max_blob_count);

@@ -7,7 +7,9 @@
 use super::Auditor;
 use super::chain::{BrokenLink, ChainCursor, ChainEvent, Reported};
 use super::follower::Follower;
-use super::read_ahead::{BatchMemory, BlobSizeEstimate, BlobSizeReporter, count_blob_bytes};
+use super::read_ahead::{
+    BatchMemory, BlobSizeEstimate, BlobSizeReporter, count_blob_bytes, estimate_blob_bytes,
+};
 use crate::reader::{DownloadPermit, decode_blob};
 use crate::{FetchOutcome, ReadError, Reader};
 use bytes::Bytes;
@@ -229,7 +231,11 @@ impl Auditor {
     ) -> Option<ItemStream> {
         let blob_bytes = blob_size.wait_for_estimate().await;
         let memory = self.reserve_batch(blob_bytes, states.len()).await?;
-        let permit = acquire_download_permit(&self.reader, memory.max_bytes).await;
+        let estimate_bytes = || match blob_bytes {
+            Some(_) => memory.max_bytes,
+            None => estimate_blob_bytes(&self.reader).unwrap_or(memory.max_bytes),
+        };
+        let permit = acquire_download_permit(&self.reader, estimate_bytes).await;
         let batch = Batch {
             reader: memory.reader.clone(),
             states: states.drain(..memory.blob_count).collect(),
@@ -243,9 +249,12 @@ impl Auditor {
     }
 }
 
-async fn acquire_download_permit(reader: &Reader, byte_count: usize) -> DownloadPermit {
+async fn acquire_download_permit(
+    reader: &Reader,
+    estimate_bytes: impl FnOnce() -> usize,
+) -> DownloadPermit {
     let window = &reader.download_window;
-    window.acquire_permit(reader.client(), byte_count).await
+    window.acquire_permit(reader.client(), estimate_bytes).await
 }
 
 fn receive_all<T>(mut receiver: mpsc::Receiver<T>) -> impl Stream<Item = T> {
@@ -282,7 +291,7 @@ impl Batch {
             drop(sender.reserve().await.ok()?);
             let permit = match first_permit.take() {
                 Some(permit) => permit,
-                None => acquire_download_permit(&self.reader, self.max_bytes).await,
+                None => acquire_download_permit(&self.reader, || self.max_bytes).await,
             };
             let states = self.states.iter();
             let blob_ids: Vec<_> = states.map(|state| state.subject.blob_id()).collect();

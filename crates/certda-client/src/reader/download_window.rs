@@ -56,11 +56,12 @@ impl DownloadWindow {
         self.state.lock().update_window_bytes() / FETCHES_PER_WINDOW
     }
 
-    /// Waits until the requested bytes are within the window, and adds `byte_count` to them.
+    /// Waits until the requested bytes are within the window, and adds the result of `estimate_bytes`
+    /// to them. The fetches that end meanwhile can improve that estimate.
     pub async fn acquire_permit(
         self: &Arc<Self>,
         client: &Client,
-        byte_count: usize,
+        estimate_bytes: impl FnOnce() -> usize,
     ) -> DownloadPermit {
         let _queue_guard = self.queue_lock.lock().await;
         loop {
@@ -75,7 +76,7 @@ impl DownloadWindow {
                 break;
             }
         }
-        let mut state = self.state.lock();
+        let (byte_count, mut state) = (estimate_bytes(), self.state.lock());
         let is_behind_others = state.requested_bytes > 0;
         if !is_behind_others && state.update_window_bytes() == 0 {
             state.min_duration = None;

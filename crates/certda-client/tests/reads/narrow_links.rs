@@ -308,3 +308,19 @@ async fn a_replay_reads_far_ahead_of_validators_that_answer_late() {
     let duration = started_at.elapsed();
     assert!(duration < 20 * round_trip, "{duration:?}");
 }
+
+/// They all start before the reader knows any blob's size.
+#[tokio::test(start_paused = true)]
+async fn concurrent_replays_do_not_read_their_first_blocks_one_after_another() {
+    let network = ScriptedNetwork::new(4);
+    let app_ids = [(); 24].map(|()| create_chain(&network, 1, 16 << 10));
+    let round_trip = Duration::from_millis(500);
+    network.set_behavior(0..4, Behavior::Distant { round_trip });
+    start_link(&network, 1000.0 * MEGABIT);
+    let auditor = Auditor::new(create_reader_with_default_timeout(&network), 6);
+    let started_at = Instant::now();
+    let replays = app_ids.map(|app_id| count_blocks(auditor.clone(), app_id));
+    assert_eq!(join_all(replays).await, [1; 24]);
+    let duration = started_at.elapsed();
+    assert!(duration < 9 * round_trip, "{duration:?}");
+}
