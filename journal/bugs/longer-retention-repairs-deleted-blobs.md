@@ -6,7 +6,8 @@
 
 **Cause.** Only the recovered validators had kept those blobs. The others polled for a blob's holders only after its repair had failed, so the whole first window of requests failed, and more while the poll ran.
 
-**Fix.** From a decrease of its horizon until it is `ready`, a validator polls first for each missing blob that is past its promise. An ordinary rebuild still repairs first, since the check reads the blob's certificates from the disk.
+**Fix.** After a decrease of its horizon, a validator polls first for each missing blob that is past its promise. An ordinary rebuild still repairs first, since the check reads the blob's certificates from the disk.
+The first version stopped polling at `ready`. The test later failed with that, since the certificates can also arrive afterwards.
 
 **What remains.** The validators still make a full comparison after a longer retention, and are not `ready` for the few seconds that it takes.
 

@@ -91,7 +91,7 @@ impl Validator {
         self: &Arc<Self>,
         candidates: impl Iterator<Item = MissingKey>,
     ) -> Result<(), Refusal> {
-        if self.get_expiry_cutoff().decrease_count == 0 || self.is_inventory_restored() {
+        if self.get_expiry_cutoff().decrease_count == 0 {
             return Ok(());
         }
         let keys = Vec::from_iter(candidates.filter(|(_, since)| self.may_have_lapsed(*since)));
