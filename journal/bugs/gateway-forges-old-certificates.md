@@ -38,4 +38,4 @@ With the ordinary batches of 100 ms or 8 MiB, 400 blocks of 128 KiB took 2.4 to 
 A client whose network file is outdated does not know that an epoch is old. An old head that at most f correct validators store is readable only while liars sign for it too.
 
 **Tests.** "a forged head of an old epoch is refused", "a replay yields no forged old block below a true head" and "an idle app stays readable, and its confirmation is requested once" in `clients/typescript/test/following.test.ts`,
-and `validators_confirm_only_the_stored_header_of_an_old_state`.
+`validators_confirm_only_the_stored_header_of_an_old_state` and `a_false_signature_and_a_false_denial_do_not_change_a_confirmation`.

@@ -54,6 +54,7 @@ mod segment_directories;
 mod slow_links;
 mod slow_reads;
 mod slow_votes;
+mod state_confirmations;
 mod state_relays;
 mod state_renewals;
 mod storage_faults;
