@@ -65,7 +65,6 @@ class Amender:
         self._certda = certda, f"--state-dir={run_directory}/operator-state"
         option = f"--network={self._network_file}"
         self._drafter = topology.get_command(AUDITOR, *self._certda, option)
-        self._draft_lock = threading.Lock()
 
     def publish_grants(self, grant_files: Sequence[Path]) -> None:
         """`--keep-all-grants` keeps only the grants that the validators know."""
@@ -117,14 +116,13 @@ class Amender:
 
     def _publish_amendment(self, step: Step) -> None:
         prefix = self._run_directory / "amendments" / str(step.start_seconds)
-        with self._draft_lock:
-            draft_file = Path(f"{prefix}-draft.toml")
-            draft_hash = draft_amendment(self._drafter, draft_file, *self._list_options(step))
-            draft = {"hash": draft_hash, "text": draft_file.read_text()}
-            replace_file(Path(f"{prefix}-draft.json"), json.dumps(draft))
-            start_ms = wait_for_amendment(self._drafter, draft_hash, AMENDMENT_TIMEOUT_MS)
-            result = {"start_ms": start_ms, "network": self._network_file.read_text()}
-            replace_file(Path(f"{prefix}-result.json"), json.dumps(result))
+        draft_file = Path(f"{prefix}-draft.toml")
+        draft_hash = draft_amendment(self._drafter, draft_file, *self._list_options(step))
+        draft = {"hash": draft_hash, "text": draft_file.read_text()}
+        replace_file(Path(f"{prefix}-draft.json"), json.dumps(draft))
+        start_ms = wait_for_amendment(self._drafter, draft_hash, AMENDMENT_TIMEOUT_MS)
+        result = {"start_ms": start_ms, "network": self._network_file.read_text()}
+        replace_file(Path(f"{prefix}-result.json"), json.dumps(result))
 
     def _download_json(self, name: str, timeout_ms: int) -> Any:
         url, deadline_ms = f"{self._topology.amendments_url}/{name}", get_time_ms() + timeout_ms

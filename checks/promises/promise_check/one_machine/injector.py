@@ -56,6 +56,8 @@ class Injector:
         self._topology, self._validators = topology, validators
         self._run_directory, self._certda, self._apps = run_directory, certda, apps
         self._amender = Amender(topology, run_directory, certda)
+        # An amendment can wait for validators to be `ready` until the next one is due.
+        self._amendment_queue = ThreadPoolExecutor(1)
         self._log = (run_directory / "faults.jsonl").open("w", buffering=1)
         self._log_lock = threading.Lock()
 
@@ -74,7 +76,7 @@ class Injector:
         elif step.kind == "published_grants":
             self._publish_grants()
         elif step.kind in AMENDMENT_KINDS:
-            self._amend_network(step)
+            self._amendment_queue.submit(self._amend_network, step).result()
         else:
             start_ms = get_time_ms()
             with self._create_fault(step):
