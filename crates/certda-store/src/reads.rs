@@ -1,11 +1,11 @@
 //! Lookups. Every record is checked against its checksum before it is returned.
 
 use crate::index::overlay::{compute_successor, decode_value};
-use crate::index::{Index, StateEntry, keys};
+use crate::index::{CertificateEntry, Index, StateEntry, keys};
 use crate::log::{Location, frame::FrameHeader};
 use crate::{BlobStatus, FragmentInfo, MissingBlob, Store, StoreError};
 use certda_core::{
-    AppId, AppUsage, BlobHeader, BlobId, Bucket, BucketSummary, Certificate, CertificateKey,
+    AppId, AppUsage, BlobHeader, BlobId, Bucket, BucketSummary, Certificate, CertificateKey, Epoch,
     Fragment, Record, Timestamp,
 };
 use std::io;
@@ -73,6 +73,18 @@ impl Store {
         Ok(self
             .read_index(|index| index.locate_certificate(key))?
             .is_some())
+    }
+
+    /// Reads the log only for a certificate that an earlier format version has indexed.
+    pub fn read_certificate_epoch(
+        &self,
+        key: &CertificateKey,
+    ) -> Result<Option<Epoch>, StoreError> {
+        let entry = self.read_index(|index| index.get_certificate_entry(key))?;
+        Ok(match entry.map(|entry| entry.epoch) {
+            Some(None) => (self.read_certificate(key)?).map(|certificate| certificate.epoch),
+            epoch => epoch.flatten(),
+        })
     }
 
     pub fn read_certificate(
@@ -254,7 +266,8 @@ impl Store {
                 limit,
                 |key, value| {
                     let key = keys::decode_certificate_key(key)?;
-                    Ok(index.is_intact(decode_value(value)?).then_some(key))
+                    let CertificateEntry { location, .. } = decode_value(value)?;
+                    Ok(index.is_intact(location).then_some(key))
                 },
             )
         })?)

@@ -4,7 +4,7 @@ use super::{Index, keys, overlay::decode_value};
 use crate::log::{Location, SegmentId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use certda_core::{
-    BlobId, Bucket, Certificate, CertificateKey, Record, StateHeader, Subject, Timestamp,
+    BlobId, Bucket, Certificate, CertificateKey, Epoch, Record, StateHeader, Subject, Timestamp,
 };
 use std::{io, time::Duration};
 
@@ -13,6 +13,25 @@ use std::{io, time::Duration};
 pub(crate) struct StateEntry {
     timestamp: Timestamp,
     pub location: Location,
+}
+
+/// A certificate of the inventory.
+#[derive(Clone, Copy)]
+pub(crate) struct CertificateEntry {
+    pub location: Location,
+    /// `None` in an entry from before format version 5, which ends after `location`.
+    pub epoch: Option<Epoch>,
+}
+
+impl BorshDeserialize for CertificateEntry {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let location = Location::deserialize_reader(reader)?;
+        let mut rest = Vec::new();
+        reader.read_to_end(&mut rest)?;
+        let epoch = (!rest.is_empty()).then(|| Epoch::try_from_slice(&rest));
+        let epoch = epoch.transpose()?;
+        Ok(Self { location, epoch })
+    }
 }
 
 impl Index {
@@ -39,8 +58,8 @@ impl Index {
             }
         }
         if key.timestamp >= self.progress.horizon {
-            self.tables
-                .put_value(keys::encode_certificate_key(&key), &location);
+            let entry = (location, certificate.epoch);
+            (self.tables).put_value(keys::encode_certificate_key(&key), &entry);
             self.changed_leaves
                 .insert(Bucket::from_timestamp(key.timestamp, 0));
         }
@@ -132,8 +151,15 @@ impl Index {
     }
 
     pub fn locate_certificate(&self, key: &CertificateKey) -> io::Result<Option<Location>> {
-        let location = self.tables.get_value(&keys::encode_certificate_key(key))?;
-        Ok(location.filter(|location| self.is_intact(*location)))
+        Ok(self.get_certificate_entry(key)?.map(|entry| entry.location))
+    }
+
+    pub fn get_certificate_entry(
+        &self,
+        key: &CertificateKey,
+    ) -> io::Result<Option<CertificateEntry>> {
+        let entry = self.tables.get_value(&keys::encode_certificate_key(key))?;
+        Ok(entry.filter(|entry: &CertificateEntry| self.is_intact(entry.location)))
     }
 
     /// Whether `record` is a certificate of a stored fragment that left the inventory before the horizon

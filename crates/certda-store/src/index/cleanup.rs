@@ -4,7 +4,7 @@
 //! drop most expired entries, and a sweep over all entries finds the other dead ones.
 
 use super::overlay::{PAGE_LENGTH, compute_successor, decode_value};
-use super::{Index, StateEntry, blobs::BlobEntry, keys};
+use super::{CertificateEntry, Index, StateEntry, blobs::BlobEntry, keys};
 use crate::log::SegmentId;
 use crate::log::segment::{SEGMENT_HEADER_BYTES, SegmentInfo};
 use crate::retention::Retention;
@@ -265,7 +265,7 @@ impl Index {
                 self.sweep_blob(BlobId(keys::decode_id(&key)?), BlobEntry::decode(value)?)
             }
             Some(&keys::CERTIFICATES) => {
-                let is_dead = !self.is_intact(decode_value(value)?);
+                let is_dead = !self.is_intact(decode_value::<CertificateEntry>(value)?.location);
                 if is_dead {
                     self.remove_certificate(&keys::decode_certificate_key(&key)?);
                 }

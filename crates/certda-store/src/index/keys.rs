@@ -14,7 +14,7 @@ use std::io;
 pub(crate) const APPS: u8 = b'a';
 /// Blob id: the fragment's location, the latest promise and certificates, and whether the blob is missing.
 pub(crate) const BLOBS: u8 = b'b';
-/// Timestamp and subject hash: the certificate's location.
+/// Timestamp and subject hash: the certificate's location, and from format version 5 on its epoch.
 pub(crate) const CERTIFICATES: u8 = b'c';
 /// App id and sequence: the timestamp and the location of the state's latest certificate.
 pub(crate) const STATES: u8 = b'd';

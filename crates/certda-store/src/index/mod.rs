@@ -19,7 +19,7 @@ mod unfinished_blobs;
 mod usage;
 mod version_1;
 
-pub(crate) use certificates::StateEntry;
+pub(crate) use certificates::{CertificateEntry, StateEntry};
 
 use crate::disk::{Changes, KeyValueIndex};
 use crate::envelope::{read_version, seal_value, unseal_value};

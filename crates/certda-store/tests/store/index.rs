@@ -1,6 +1,7 @@
 //! The real key-value index, across merges and restarts.
 
-use crate::fixture::Random;
+use crate::fixture::*;
+use certda_core::{Certificate, Epoch, Record};
 use certda_store::{Changes, open_directory};
 use std::collections::BTreeMap;
 
@@ -42,4 +43,24 @@ fn merges_and_restarts_keep_the_latest_value_of_each_key() {
         .unwrap()
         .count();
     assert!(table_count < 20, "{table_count}");
+}
+
+/// A validator that rebuilds asks its peers for the epoch of every old certificate.
+#[test]
+fn the_epoch_of_a_certificate_takes_no_read_of_the_log() {
+    let (fixture, disk) = Fixture::in_memory(None);
+    let (store, chain) = (
+        fixture.open_intact(),
+        create_chain(&fixture.network, 1, 2, 100),
+    );
+    let certificate = Certificate {
+        epoch: Epoch(3),
+        ..chain[0].to_certificate()
+    };
+    commit_records(&store, &[Record::Certificate(certificate)]);
+    disk.fail_file_reads("segment-", 0..u64::MAX);
+    let read_epoch = |block: &Block| store.read_certificate_epoch(&block.to_key()).unwrap();
+    assert_eq!(read_epoch(&chain[0]), Some(Epoch(3)));
+    assert_eq!(read_epoch(&chain[1]), None);
+    assert!(store.read_certificate(&chain[0].to_key()).is_err());
 }

@@ -167,5 +167,10 @@ fn the_fixture_opens_whole_with_its_index_and_without() {
         let opened = content.open_store(disk);
         assert_eq!(opened.lock_loss.is_none(), has_index);
         check_fixture_content(&content, &opened);
+        // The fixture's index has no epochs.
+        let epochs = list_keys(&opened.store)
+            .into_iter()
+            .map(|key| opened.store.read_certificate_epoch(&key).unwrap());
+        assert_eq!(BTreeSet::from_iter(epochs), [Some(Epoch::FIRST)].into());
     }
 }

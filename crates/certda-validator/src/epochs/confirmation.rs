@@ -54,14 +54,13 @@ fn read_stored_copy(
 ) -> Result<Option<CertificateCopy>, StoreError> {
     let key = claim.get_key();
     let describe_copy = |own: Certificate| CertificateCopy::from_certificate(&own);
-    // The index has no epochs, and a certificate takes a disk read.
-    let stored = match network.has_retention_changed() {
-        true => store.read_certificate(&key)?.map(describe_copy),
-        false => (store.contains_certificate(&key)?).then_some(CertificateCopy {
-            timestamp: key.timestamp,
-            epoch: Epoch::FIRST,
-        }),
+    // The epoch of an entry from an earlier release takes a disk read, and matters only for the retention.
+    let epoch = match network.has_retention_changed() {
+        true => store.read_certificate_epoch(&key)?,
+        false => (store.contains_certificate(&key)?).then_some(Epoch::FIRST),
     };
+    let timestamp = key.timestamp;
+    let stored = epoch.map(|epoch| CertificateCopy { timestamp, epoch });
     let (None, CertificateClaim::Expired { header, .. }) = (stored, claim) else {
         return Ok(stored);
     };
