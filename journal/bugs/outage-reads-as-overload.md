@@ -15,8 +15,8 @@ An upload that takes under an eighth of the estimate restarts it.
 | Two validators paused twice for 12 s, 0.1 s apart | 327 of 400 | 400 |
 | Syncs of 4 s for 17 s | 328 of 450 | 419. The others were not sent, and got `Timeout` |
 
-The changes were not measured one by one.
+Without the restart of the estimate, the second case still had 99 refusals. The other changes were not measured one by one.
 
 **Cost.** Separate clients that fill a link within one upload start to probe one upload later.
 
-**Tests.** `calls_that_wait_through_two_outages_do_not_report_an_overload` and `a_backlog_is_not_refused_once_an_upload_shows_that_slow_syncs_have_ended`.
+**Tests.** `calls_that_wait_through_two_outages_do_not_report_an_overload` and `one_fast_upload_replaces_the_estimate_of_slow_ones`.

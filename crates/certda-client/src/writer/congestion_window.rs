@@ -383,4 +383,21 @@ mod tests {
             assert_eq!(window.get_latency().mean, round_trip);
         }
     }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_fast_upload_replaces_the_estimate_of_slow_ones() {
+        let window = CongestionWindow::default();
+        let request = WriteRequest {
+            app_id: AppId([0; 32]),
+            upload_bytes: Some(1000),
+            timeout: Duration::from_secs(30),
+        };
+        for latency_ms in [4000, 5000, 10] {
+            let permit = window.acquire_permit(request).await;
+            tokio::time::advance(Duration::from_millis(latency_ms)).await;
+            permit.record_quorum();
+        }
+        let upper_bound = window.get_latency().compute_upper_bound();
+        assert!(upper_bound < Duration::from_millis(100), "{upper_bound:?}");
+    }
 }

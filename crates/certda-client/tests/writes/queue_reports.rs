@@ -177,23 +177,6 @@ async fn calls_that_wait_through_two_outages_do_not_report_an_overload() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_backlog_is_not_refused_once_an_upload_shows_that_slow_syncs_have_ended() {
-    let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster).await;
-    for (number, tenths) in [(1, 30), (2, 25), (3, 30), (4, 25), (5, 30), (6, 25), (7, 0)] {
-        let resumes_at = Instant::now() + SECOND * tenths / 10;
-        cluster.map_validators(ALL, |validator| validator.busy_until = resumes_at);
-        writer.post_blob(create_block(number)).await.unwrap();
-    }
-    // The calls wait behind the first one for over a tenth of their timeout.
-    let resumes_at = Instant::now() + 2 * SECOND;
-    cluster.map_validators(ALL, |validator| validator.busy_until = resumes_at);
-    for (result, _) in offer_blocks(&writer, false, 20, SECOND / 10).await {
-        result.unwrap();
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_fragment_is_not_repeated_while_its_validator_is_unreachable() {
     let cluster = Cluster::new();
     let writer = cluster.start_writer().await;
