@@ -20,5 +20,14 @@ leaves it ahead of the log, and none becomes a lock loss.
 **Cost.** A second sync, of 4 KiB, for each commit. Four validators shared one ext4 disk, on a machine with a load average of 94 to 161, and four apps posted 20 blocks of 64 KiB a second each.
 In three alternating runs the median write took 16, 27 and 15 ms before, and 30, 39 and 21 ms after. No write failed. The throughput of a saturated disk was not measured.
 
+On an idle machine with 32 cores, `e5eee85b` and `2bbe2778` then ran in turn, three times each. The later commit has other fixes too. No write failed.
+
+| `scripts/bench-local` | | Before | After |
+|---|---|---|---|
+| 4 validators on one ext4 disk, 300 apps, 16 KiB, 15 s | p50 in ms | 4.9, 5.1, 5.0 | 5.8, 6.1, 6.6 |
+| | p99 in ms | 9.7, 9.1, 9.8 | 10.7, 10.8, 12.0 |
+| | A validator's CPU time for a block, in us | 956, 1,025, 997 | 1,102, 1,133, 1,190 |
+| Nominal load in memory, without IFMA, 30 s | p99 in ms | 51, 55, 57 | 51, 66, 52 |
+
 **Tests.** `a_last_group_that_is_zeroed_after_a_power_loss_is_a_loss`, `synced_records_that_are_zeroed_or_cut_off_at_a_block_boundary_are_a_loss`, `a_zeroed_fragment_of_the_last_synced_group_is_damage_and_keeps_its_vote`, and
 `zeroed_sectors_are_a_torn_write_only_in_a_last_group_that_may_be_unsynced`, which replaces a test that expected the bug. `power_loss_keeps_every_confirmed_record_and_is_no_lock_loss` is unchanged.
