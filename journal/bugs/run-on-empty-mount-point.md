@@ -21,13 +21,13 @@ That file shows nothing on another host, or with a read-only configuration. So t
 *recovery notice* with its identity key, stores it, and votes only after 2f + 1 peers have synced it. The first page of each catch-up answer lists the latest notice of each validator.
 A validator that sees a notice of its own above the one in its directory has lost its locks.
 
-- Any 2f and 2f + 1 of the 3f peers share a correct one, so each restart sees the latest notice before it votes.
+- Any q - 1 and 2f + 1 of the n - 1 peers [share a correct one](restart-misses-recovery-notice.md), so each restart sees the latest notice before it votes.
 - A peer that has lost its disk answers nobody until its own full pass has restored the notices.
 - Only the validator can sign, so a liar causes no lock loss. Notices of earlier keys are dropped, since those keys may leak.
 - The number is at least the clock in milliseconds. With a plain counter, a liar could keep the notice of an interrupted recovery, and later show it to a directory whose counter is lower.
 - A forced recovery has no quorum. It signs a notice for its own directory only, so that its next start is no lock loss.
 
-**Cost.** One more round trip for each recovery, and two syncs on each peer. A recovery now needs 2f + 1 peers that can write a small file, for which a full disk frees its reserve.
+**Cost.** One more round trip for each recovery, and a sync on each peer. A recovery now needs 2f + 1 peers that can [overwrite a small file](full-disks-refuse-recovery-notices.md).
 
 **What remains.** Only `recovery_file` records a forced recovery. The compose example now has a volume for it.
 A key rotation ends the notices, but it also erases the previous key, without which a directory from before the rotation is a lock loss. An operator who restores that key too must pass `--recover`.

@@ -1,7 +1,7 @@
 //! When a validator that has just started may vote.
 //!
 //! A validator cannot always tell a current disk from a restored one, so every start merges its
-//! peers' heads and locks first. With no sign of loss it votes after `2f` answers. With a sign of
+//! peers' heads and locks first. With no sign of loss it votes after `q - 1` answers. With a sign of
 //! loss it neither votes nor answers catch-up queries until it completes a *full pass*: after the
 //! vote window and the clock allowance have elapsed, the same `2f + 1` peers answer two
 //! consecutive rounds with unchanged boot ids. One round is not enough, because peers that are
@@ -11,7 +11,7 @@ use crate::{BootId, Parameters, Thresholds, ValidatorIndex};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// How long a validator with `2f` answers waits for the other peers.
+/// How long a validator with `q - 1` answers waits for the other peers.
 pub const RESTART_GRACE_PERIOD: Duration = Duration::from_millis(500);
 
 /// One query to each peer. Answers may arrive after later rounds have begun.
@@ -82,7 +82,7 @@ impl CatchUp {
         elapsed: Duration,
     ) {
         self.answered_peers.insert(peer);
-        if self.answered_peers.len() >= self.thresholds.restart_peer_count() {
+        if self.answered_peers.len() >= self.thresholds.first_vote_peer_count() {
             self.restart_quorum_at.get_or_insert(elapsed);
         }
         if self.first_full_pass_round.is_none_or(|first| round < first) {
@@ -100,7 +100,8 @@ impl CatchUp {
         uptime.last_answered = uptime.last_answered.max(round);
         // Answers of different rounds overlap, so the common round can be earlier than this answer's.
         let rounds = BTreeSet::from_iter(self.uptimes.values().map(|uptime| uptime.last_answered));
-        self.is_full_pass_complete |= rounds.into_iter().any(|round| self.is_spanned(round));
+        self.is_full_pass_complete |= (self.has_lost_locks || self.restart_quorum_at.is_some())
+            && rounds.into_iter().any(|round| self.is_spanned(round));
     }
 
     /// Whether enough peers answered before `round` began, and again after it began.

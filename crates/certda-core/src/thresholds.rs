@@ -65,7 +65,13 @@ impl Thresholds {
         2 * self.max_faulty() + 1
     }
 
-    /// The peers that must answer a validator with no sign of loss before it votes.
+    /// The peers that must answer a validator with no sign of loss before it votes. They include an honest
+    /// one of those that have stored its recovery notice, which `2f` peers do only if `n = 3f + 1`.
+    pub fn first_vote_peer_count(self) -> usize {
+        self.quorum() - 1
+    }
+
+    /// The peers that a validator with no sign of loss compares its data with.
     pub fn restart_peer_count(self) -> usize {
         2 * self.max_faulty()
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-/// The time between rounds until the validator has its first `2f` answers.
+/// The time between rounds until the validator has its first `q - 1` answers.
 const RESTART_ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// A full pass spaces its queries, so that it does not delay writes. A validator that already
 /// votes has no need for a short interval.

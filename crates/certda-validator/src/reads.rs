@@ -212,7 +212,7 @@ impl Validator {
             },
         ) = (after, &mut response)
         {
-            recovery_notices.0 = self.list_recovery_notices();
+            recovery_notices.0 = Vec::from_iter(self.list_recovery_notices().into_iter().flatten());
         }
         Ok(response)
     }

@@ -1,7 +1,7 @@
 //! Reveals that this validator has voted from another data directory, on whichever host (S10).
 //!
 //! Every other directory must recover first, and `2f + 1` peers store a notice of that before it votes.
-//! Any `2f` answers to a restart include a correct one of them. See journal/bugs/run-on-empty-mount-point.md.
+//! Any `q - 1` answers to a restart include a correct one of them. See journal/bugs/run-on-empty-mount-point.md.
 
 use crate::peers::PeerError;
 use crate::validator::Validator;
@@ -15,19 +15,22 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// Each notice costs two syncs, so a peer may submit only one in this time.
+/// Each notice costs a sync, so a peer may submit only one in this time.
 const SUBMISSION_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct RecoveryNotices {
     latest: Mutex<BTreeMap<Ed25519PublicKey, RecoveryNotice>>,
-    /// What the disk has. Locked during a write.
-    saved: Arc<tokio::sync::Mutex<Vec<RecoveryNotice>>>,
+    /// What the disk has for each seat. Locked during a write.
+    saved: Arc<tokio::sync::Mutex<Vec<Option<RecoveryNotice>>>>,
     submitted_at: Mutex<BTreeMap<ValidatorIndex, Instant>>,
 }
 
 impl RecoveryNotices {
-    pub fn new(saved: Vec<RecoveryNotice>) -> Self {
-        let entries = saved.iter().map(|notice| (notice.identity_key, *notice));
+    pub fn new(saved: Vec<Option<RecoveryNotice>>) -> Self {
+        let entries = saved
+            .iter()
+            .flatten()
+            .map(|notice| (notice.identity_key, *notice));
         Self {
             latest: Mutex::new(entries.collect()),
             saved: Arc::new(saved.into()),
@@ -50,14 +53,14 @@ impl RecoveryNotices {
 }
 
 impl Validator {
-    /// Only those of the current committee, since earlier keys may leak.
-    pub(crate) fn list_recovery_notices(&self) -> Vec<RecoveryNotice> {
+    /// That of each seat's current key, since earlier keys may leak.
+    pub(crate) fn list_recovery_notices(&self) -> Vec<Option<RecoveryNotice>> {
         let (network, latest) = (
             self.network.get_latest(),
             self.recovery_notices.latest.lock(),
         );
         let validators = network.validators().iter();
-        Vec::from_iter(validators.filter_map(|info| latest.get(&info.identity_key).copied()))
+        Vec::from_iter(validators.map(|info| latest.get(&info.identity_key).copied()))
     }
 
     /// Keeps the new ones among a peer's `notices`. A new one of this validator is a lock loss.

@@ -134,7 +134,7 @@ impl Validator {
                 CatchUp::has_answered_full_pass,
                 thresholds.full_pass_peer_count(),
             ),
-            false => (CatchUp::has_answered, thresholds.restart_peer_count()),
+            false => (CatchUp::has_answered, thresholds.first_vote_peer_count()),
         };
         let answering_peers =
             (thresholds.validator_indexes()).filter(|peer| has_answered(&rules, *peer));

@@ -198,7 +198,9 @@ impl Validator {
                 store.get_upgrade_time(),
                 environment.now() + network.parameters().clock_allowance,
             ),
-            recovery_notices: RecoveryNotices::new(store.read_recovery_notices()?),
+            recovery_notices: RecoveryNotices::new(
+                store.load_recovery_notices(network.thresholds().validator_count())?,
+            ),
             completion: CompletionState::new(network.thresholds()),
             repair: Repair::new(network.thresholds(), &limits),
             expiry: Expiry::new(&store)?,

@@ -303,6 +303,32 @@ fn a_restart_needs_2f_answers() {
 }
 
 #[test]
+fn a_restart_needs_an_honest_holder_of_its_recovery_notice() {
+    for validator_count in 4..=12 {
+        let thresholds = Thresholds::new(validator_count).unwrap();
+        let mut catch_up = CatchUp::new(thresholds, &Parameters::default(), false);
+        let mut elapsed = catch_up.full_pass_delay();
+        // All other peers hold the notice, and are honest.
+        let peer_count = thresholds.validator_count() - 1 - thresholds.full_pass_peer_count()
+            + thresholds.max_faulty();
+        for (answer_count, expected) in [(peer_count, false), (peer_count + 1, true)] {
+            for _ in 0..3 {
+                elapsed += RESTART_GRACE_PERIOD;
+                let round = catch_up.begin_round(elapsed);
+                for peer in thresholds.validator_indexes().skip(1).take(answer_count) {
+                    catch_up.handle_answer(round, peer, BootId([0; 16]), elapsed);
+                }
+            }
+            assert_eq!(
+                catch_up.can_vote(elapsed),
+                expected,
+                "n = {validator_count}"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_full_pass_counts_answers_to_different_rounds_after_a_common_instant() {
     let mut catch_up = CatchUp::new(Thresholds::new(4).unwrap(), &Parameters::default(), true);
     let elapsed = 2 * catch_up.full_pass_delay();

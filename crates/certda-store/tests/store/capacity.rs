@@ -419,9 +419,9 @@ fn commit_promises(fixture: &Fixture, blob_count: u64) {
 
 /// Asserts that a store that has just rebuilt its index on a full disk serves `block`, and accepts
 /// appends once that has expired.
-fn check_reads_and_expiry(fixture: &Fixture, block: &Block) {
+fn check_reads_and_expiry(fixture: &Fixture, block: &Block, is_lock_loss: bool) {
     let opened = fixture.open_store();
-    assert!(opened.lock_loss.is_some());
+    assert_eq!(opened.lock_loss.is_some(), is_lock_loss);
     assert_eq!(opened.apps[&block.header.app_id].next_sequence(), 1);
     let store = opened.store;
     assert_eq!(read_fragment(&store, block).as_ref(), Some(&block.fragment));
@@ -436,7 +436,7 @@ fn check_reads_and_expiry(fixture: &Fixture, block: &Block) {
     commit_records(&store, &next.to_records());
     drop(store);
     let opened = fixture.open_store();
-    assert!(opened.lock_loss.is_some());
+    assert_eq!(opened.lock_loss.is_some(), is_lock_loss);
     assert_eq!(read_fragment(&opened.store, &next), Some(next.fragment));
 }
 
@@ -453,8 +453,22 @@ fn a_full_disk_that_lost_the_index_of_a_long_log_opens() {
         limit_free_space(&disk, free_bytes);
         drop(fixture.open_store());
         disk.crash(0);
-        check_reads_and_expiry(&fixture, &block);
+        check_reads_and_expiry(&fixture, &block, true);
     }
+}
+
+#[test]
+fn a_full_disk_that_lost_only_its_index_keeps_its_locks_and_frees_expired_segments() {
+    let (fixture, disk) = Fixture::in_memory(Some(Duration::from_secs(60)));
+    let block = Block::new(&fixture.network, 1, None, 8000, START);
+    commit_promises(&fixture, 31_000);
+    commit_records(&fixture.open_intact(), &block.to_records());
+    disk.remove_index().unwrap();
+    // The locks fit, and the rest of the index does not.
+    limit_free_space(&disk, 64 << 10);
+    drop(fixture.open_store());
+    disk.crash(0);
+    check_reads_and_expiry(&fixture, &block, false);
 }
 
 #[test]
@@ -474,7 +488,7 @@ fn a_file_system_with_no_free_byte_opens_without_an_index() {
     fixture.remove_file("locks");
     let error = std::fs::write(path.join("filler"), vec![0; 16 << 20]).unwrap_err();
     assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
-    check_reads_and_expiry(&fixture, &block);
+    check_reads_and_expiry(&fixture, &block, true);
 }
 
 #[test]
@@ -492,4 +506,43 @@ fn a_full_disk_that_lost_an_index_of_a_million_entries_opens() {
         read_fragment(&fixture.open_intact(), &block),
         Some(block.fragment)
     );
+}
+
+#[test]
+fn recovery_notices_need_no_free_space_and_survive_a_torn_write() {
+    const SEAT_COUNT: usize = 20;
+    let (fixture, disk) = Fixture::in_memory(None);
+    let key = Ed25519SecretKey::from_seed([7; 32]);
+    let create_notices =
+        |number| vec![Some(RecoveryNotice::sign(&key, fixture.network.id(), number)); SEAT_COUNT];
+    let load_notices = |store: &Store| store.load_recovery_notices(SEAT_COUNT).unwrap();
+    let store = fixture.open_intact();
+    assert_eq!(load_notices(&store), [None; SEAT_COUNT]);
+    for number in 1..=2 {
+        limit_free_space(&disk, 0);
+        let result = store.write_recovery_notices(&create_notices(number));
+        assert_eq!(result, Ok(()));
+    }
+    drop(store);
+    disk.set_capacity(None);
+    disk.crash(0);
+    let snapshot = disk.take_snapshot();
+    for write_count in 0.. {
+        disk.roll_back(&snapshot);
+        let store = fixture.open_intact();
+        disk.fail_writes_after(Some(write_count));
+        let result = store.write_recovery_notices(&create_notices(3));
+        drop(store);
+        disk.crash(write_count);
+        let min_number = if result.is_ok() { 3 } else { 2 };
+        for notice in load_notices(&fixture.open_intact()) {
+            assert!(
+                notice.unwrap().number >= min_number,
+                "write_count {write_count}"
+            );
+        }
+        if result.is_ok() {
+            break;
+        }
+    }
 }

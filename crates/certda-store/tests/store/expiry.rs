@@ -321,3 +321,24 @@ fn validators_that_start_together_close_their_segments_at_different_times() {
     let expected = [&[8, 16][..], &[6, 14], &[4, 12], &[2, 10, 18]];
     assert_eq!([0, 1, 2, 3].map(list_rollover_seconds), expected);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the last expired state is lost")]
+fn known_issue_a_rebuilt_index_keeps_the_last_expired_state() {
+    let (fixture, disk) = Fixture::in_memory(Some(RETENTION));
+    let chain = create_chain(&fixture.network, 1, 3, 100);
+    let app_id = chain[0].header.app_id;
+    let store = fixture.open_intact();
+    commit_blocks(&store, &chain);
+    (0..130).for_each(|second| maintain_at(&store, second));
+    let expected = Some(chain[2].to_certificate());
+    assert_eq!(store.read_last_expired(app_id).unwrap(), expected);
+    store.flush().unwrap();
+    drop(store);
+    disk.remove_index().unwrap();
+    assert_eq!(
+        fixture.open_intact().read_last_expired(app_id).unwrap(),
+        expected,
+        "known issue: the last expired state is lost"
+    );
+}

@@ -1,4 +1,4 @@
-//! A validator returns to its disk after a start without it. No `recovery_file` exists, as on another host. `n = 4`.
+//! A validator returns to its disk after a start without it. No `recovery_file` exists, as on another host.
 
 use super::*;
 use certda_core::{Ed25519SecretKey, RecoveryNotice};
@@ -37,18 +37,22 @@ async fn wait_for_recovery(world: &World) {
     assert!(world.wait_until(10 * VOTE_WINDOW, is_recovered).await);
 }
 
-async fn start_small_network() -> Arc<World> {
+fn is_voting(world: &World) -> bool {
+    get_status(world).is_some_and(|status| status.state != ValidatorState::CatchingUp)
+}
+
+async fn start_small_network(validator_count: u16) -> Arc<World> {
     let parameters = Parameters {
         vote_window: VOTE_WINDOW,
         ..PARAMETERS
     };
-    start_network_with_parameters(4, &[], parameters).await
+    start_network_with_parameters(validator_count, &[], parameters).await
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_return_from_an_empty_mount_point_is_a_lock_loss_although_all_peers_have_replaced_their_disks()
  {
-    let world = start_small_network().await;
+    let world = start_small_network(4).await;
     let original_disk = exchange_disk(&world, None);
     wait_for_recovery(&world).await;
     for index in to_indexes(&[1, 2, 3]) {
@@ -66,7 +70,7 @@ async fn a_return_from_an_empty_mount_point_is_a_lock_loss_although_all_peers_ha
 
 #[tokio::test(start_paused = true)]
 async fn a_return_from_a_directory_that_never_voted_is_no_lock_loss() {
-    let world = start_small_network().await;
+    let world = start_small_network(4).await;
     let original_disk = exchange_disk(&world, None);
     sleep(VOTE_WINDOW / 2).await;
     exchange_disk(&world, Some(&original_disk));
@@ -74,10 +78,37 @@ async fn a_return_from_a_directory_that_never_voted_is_no_lock_loss() {
     finish_test(&world);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_return_is_a_lock_loss_although_2f_of_five_peers_have_missed_the_recovery() {
+    let world = start_small_network(6).await;
+    let (holders, others) = ([1, 2, 3], [TARGET.to_usize(), 4, 5]);
+    // A blocked link only delays a request, so validators 4 and 5 are down during the recovery.
+    for index in to_indexes(&[4, 5]) {
+        (world.cluster.lock().get_node(index)).stop_for(3 * VOTE_WINDOW);
+    }
+    let original_disk = exchange_disk(&world, None);
+    sleep(VOTE_WINDOW / 2).await;
+    assert!(
+        world
+            .wait_until(2 * VOTE_WINDOW, || is_voting(&world))
+            .await
+    );
+    world.block_links(&others, &holders, 5 * VOTE_WINDOW);
+    exchange_disk(&world, Some(&original_disk));
+    sleep(VOTE_WINDOW).await;
+    assert!(
+        !world
+            .wait_until(4 * VOTE_WINDOW, || is_voting(&world))
+            .await
+    );
+    assert!(is_start_a_lock_loss(&world).await);
+    finish_test(&world);
+}
+
 /// Validator 1 reports a notice of `TARGET` that `TARGET` has not signed.
 #[tokio::test(start_paused = true)]
 async fn a_forged_recovery_notice_is_no_lock_loss() {
-    let world = start_small_network().await;
+    let world = start_small_network(4).await;
     let notice = RecoveryNotice {
         identity_key: world.network.validators()[TARGET.to_usize()].identity_key,
         ..RecoveryNotice::sign(
@@ -94,7 +125,7 @@ async fn a_forged_recovery_notice_is_no_lock_loss() {
         opened
             .unwrap()
             .store
-            .write_recovery_notices(&[notice])
+            .write_recovery_notices(&[Some(notice)])
             .unwrap();
     }
     sleep(VOTE_WINDOW).await;
