@@ -399,10 +399,15 @@ fn a_recovering_validator_signs_nothing_in_any_epoch() {
     let locked = approved
         .handle_prepare_certificate(&first, &prepared)
         .unwrap();
+    let has_open_lock = |state: &AgreementState| {
+        (state.create_status(first.epoch())).has_open_lock(prepared.draft_id())
+    };
+    assert!(has_open_lock(&locked));
     let state = AgreementState {
         is_recovering: true,
         ..locked
     };
+    assert!(!has_open_lock(&state));
     assert_refused!(
         approve_draft(&state, &first, &draft),
         AgreementError::Recovering

@@ -100,8 +100,8 @@ fn each_recovery_rule_is_necessary_for_agreement() {
 }
 
 #[test]
-fn two_attempts_with_two_wipes_agree() {
-    check_model(create_scenario(2, 2));
+fn two_attempts_with_two_wipes_agree_and_terminate() {
+    check_model(create_termination_scenario(2, 2));
 }
 
 #[test]
