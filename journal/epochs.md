@@ -34,7 +34,7 @@ Each validator keeps three values for the next amendment: `current_attempt`, whi
 | **A4** | Given a prepare certificate whose attempt is below `current_attempt`, a validator signs nothing. If the certificate is for another amendment than `lock`, and of a higher attempt, it clears `lock`. Otherwise it ignores it. |
 | **A5** | On its operator's command, a validator *withdraws*: it reserves an attempt above the reservations of a quorum, and so above every attempt approved so far, and raises `current_attempt` to it. If a change is stuck, all operators withdraw, and then approve a new draft of the highest lock's amendment, or of any amendment if there is no lock. No liar can make that attempt fail. |
 | **A6** | After a loss, a validator approves and commits nothing until its full pass (S10) ends. It takes the highest lock and the highest reservation in the answers as its own, and then withdraws. |
-| **A7** | A quorum stores what a signature depends on, before that signature leaves. For an approval this is a *reservation*: q signatures on an attempt that is at least as high. A validator signs one for any peer if the attempt is in its vote window, or ahead of it and at most 1 ms above its own reservation. For a commit it is the lock, with `current_attempt` still at that attempt. q seats must have had it at one instant, which two answers with one boot id show. In the model, the reports of a lock are the commits. |
+| **A7** | A quorum stores what a signature depends on, before that signature leaves. For an approval this is a *reservation*: q signatures on an attempt that is at least as high. A validator signs one for any peer if the attempt is in its vote window, or ahead of it and at most 1 ms above its own reservation. For a commit it is the lock, with `current_attempt` still at that attempt. q seats must have had it at one instant, which two answers with one boot id show. A seat with lost locks [does not count](bugs/recovery-in-previous-epoch-reopens-attempts.md). In the model, the reports of a lock are the commits. |
 
 `current_attempt` never falls within an epoch. One wrong clock cannot raise it, since a quorum signs each reservation. After the clocks of a quorum were ahead, attempts rise from the reservation in steps of 1 ms.
 

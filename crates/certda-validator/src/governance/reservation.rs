@@ -181,11 +181,14 @@ impl Validator {
         Ok(Response::Vote(vote))
     }
 
+    /// A new seat counts only after its full pass. Until then, its predecessor and the lagging seats
+    /// can end a recovery in the previous epoch, which finds no reservation of this one.
     pub(crate) async fn exchange_reservation(
         &self,
         sender: ValidatorIndex,
         reservation: Option<Reservation>,
     ) -> Result<Response, Refusal> {
+        self.check_has_locks()?;
         if (reservation.as_ref()).is_some_and(|other| self.is_higher_reservation(other)) {
             self.admission.charge_peer_penalty(sender);
         }

@@ -271,6 +271,26 @@ async fn an_approval_and_a_withdrawal_need_a_quorum_that_stores_their_reservatio
     );
 }
 
+/// Validator 2 stands for a new seat. Its predecessor may still answer a full pass of the previous epoch.
+#[tokio::test(start_paused = true)]
+async fn a_seat_counts_for_a_reservation_only_after_its_full_pass() {
+    let mut cluster = Cluster::start().await;
+    let disk = cluster.stop_node(0).unwrap();
+    cluster.start_node(2, Default::default()).await;
+    let mut draft = create_draft(&cluster, 1).await;
+    draft.amendment = cluster.network.create_amendment().unwrap();
+    assert_refuses_draft(&cluster, 1, &draft, "cannot reserve").await;
+
+    cluster.start_node(0, disk).await;
+    sleep(Duration::from_secs(60)).await;
+    cluster.stop_node(0);
+    assert!(!get_agreement(&cluster, 2).is_recovering);
+    draft.attempt = cluster.get_time();
+    approve_draft(&cluster, &draft, &[1, 2, LIAR]).await;
+    sleep(RETRY_PERIOD).await;
+    assert_amendment(&cluster, Some(&draft)).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_liar_gets_a_limited_number_of_reservations_and_forges_none() {
     let cluster = Cluster::start().await;
