@@ -22,7 +22,7 @@ const VOTE_INTERVAL: Duration = Duration::from_secs(20);
 /// after a burst of this many.
 const VOTE_BURST_COUNT: u32 = 32;
 
-/// By peer: the time at which its whole burst is available again.
+/// By requester, this validator included: the time at which its whole burst is available again.
 #[derive(Default)]
 pub(super) struct ReservationLimits(BTreeMap<ValidatorIndex, Instant>);
 
@@ -103,11 +103,18 @@ impl Validator {
     ) -> Result<Reservation, Refusal> {
         let state = self.governance.get_state().enter_epoch(network)?;
         state.check_reservation(network, attempt, self.environment.now())?;
+        // Faster retries would use up each peer's next vote in a different round.
+        (self.charge_reservation_vote(self.index))
+            .map_err(|_| AgreementError::UnreservedAttempt)?;
         let aggregator = VoteAggregator::new(network.clone(), ReservationStatement, attempt);
         let previous = state.reservation;
         let request = Request::SignReservation { attempt, previous };
         let reservation = self.collect_signatures(aggregator, &request).await;
         Ok(reservation.ok_or(AgreementError::UnreservedAttempt)?)
+    }
+
+    fn charge_reservation_vote(&self, requester: ValidatorIndex) -> Result<(), Refusal> {
+        (self.governance.reservation_limits.lock()).charge_vote(requester)
     }
 
     async fn replicate_reservation(
@@ -174,10 +181,10 @@ impl Validator {
         self.merge_reservation(previous).await?;
         let (network, state) = (self.network.get_latest(), self.governance.get_state());
         let vote = state.sign_reservation(&self.get_keys().vote_key, &network, attempt, now)?;
-        self.governance
-            .reservation_limits
-            .lock()
-            .charge_vote(sender)?;
+        // `certify_reservation` has charged the own vote.
+        if sender != self.index {
+            self.charge_reservation_vote(sender)?;
+        }
         Ok(Response::Vote(vote))
     }
 

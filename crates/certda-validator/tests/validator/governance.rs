@@ -291,6 +291,32 @@ async fn a_seat_counts_for_a_reservation_only_after_its_full_pass() {
     assert_amendment(&cluster, Some(&draft)).await;
 }
 
+/// The restart shifts the times at which validator 1 grants a vote against those of validator 0.
+#[tokio::test(start_paused = true)]
+async fn an_approval_that_was_repeated_during_an_outage_succeeds_after_it() {
+    let mut cluster = Cluster::start().await;
+    let draft = create_draft(&cluster, 1).await;
+    let repeat_approval = async |cluster: &Cluster, max_count| {
+        for _ in 0..max_count {
+            if send_as(cluster, 0, 0, create_approval(&draft)).await == Response::Done {
+                return true;
+            }
+            sleep(Duration::from_secs(2)).await;
+        }
+        false
+    };
+    cluster.stop_node(LIAR);
+    drop_requests(&cluster, |_, receiver, request| {
+        receiver == 2 && matches!(request, Request::SignReservation { .. })
+    });
+    assert!(!repeat_approval(&cluster, 4).await);
+    let disk = cluster.stop_node(1).unwrap();
+    cluster.start_node(1, disk).await;
+    assert!(!repeat_approval(&cluster, 50).await);
+    drop_requests(&cluster, |_, _, _| false);
+    assert!(repeat_approval(&cluster, 12).await);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_liar_gets_a_limited_number_of_reservations_and_forges_none() {
     let cluster = Cluster::start().await;
