@@ -154,8 +154,8 @@ impl From<ApiError> for ErrorBody {
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let status = self.reason.get_status_code();
-        let headers = Extension(self.create_headers());
-        let mut response = (status, headers, Json(ErrorBody { error: self })).into_response();
+        let extensions = (Extension(self.reason), Extension(self.create_headers()));
+        let mut response = (status, extensions, Json(ErrorBody { error: self })).into_response();
         let (name, values): (_, &[_]) = match status {
             StatusCode::UNAUTHORIZED => (
                 header::WWW_AUTHENTICATE,

@@ -20,7 +20,7 @@ const ABANDONED_STATUS: u16 = 499;
 struct RequestLabels {
     /// The route's template.
     route: String,
-    /// `read` or `write`.
+    /// `read`, `write`, or `unauthorized` for a write that is refused because of its sender.
     access: &'static str,
     status: u16,
 }
@@ -35,7 +35,7 @@ pub struct Metrics {
     pub retrieved_bytes: Counter,
     pub write_latency: RecentLatency,
     pub read_latency: RecentLatency,
-    /// Writes that ended with 403, 429 or 5xx, or whose client left before the response.
+    /// Authorized writes that ended with 403, 429 or 5xx, or whose client left before the response.
     pub failed_writes: RecentLatency,
 }
 
@@ -88,7 +88,6 @@ impl Metrics {
         RequestObservation {
             metrics: self,
             start: Instant::now(),
-            is_read,
             labels: RequestLabels {
                 route,
                 access,
@@ -108,11 +107,15 @@ impl Metrics {
 pub struct RequestObservation<'a> {
     metrics: &'a Metrics,
     start: Instant,
-    is_read: bool,
     labels: RequestLabels,
 }
 
 impl RequestObservation<'_> {
+    /// Anybody can send such a write, so it must neither fire an alert nor dilute the failed writes.
+    pub fn mark_unauthorized(&mut self) {
+        self.labels.access = "unauthorized";
+    }
+
     pub fn record_status(mut self, status: u16) {
         self.labels.status = status;
     }
@@ -122,7 +125,8 @@ impl Drop for RequestObservation<'_> {
     fn drop(&mut self) {
         let histogram = self.metrics.request_duration.get_or_create(&self.labels);
         histogram.observe(self.start.elapsed().as_secs_f64());
-        if !self.is_read && matches!(self.labels.status, 403 | 429 | ABANDONED_STATUS | 500..) {
+        let RequestLabels { access, status, .. } = self.labels;
+        if access == "write" && matches!(status, 403 | 429 | ABANDONED_STATUS | 500..) {
             self.metrics.failed_writes.record_since(self.start);
         }
     }

@@ -27,6 +27,7 @@ pub use reads::confirm_expiry;
 
 use crate::context::GatewayContext;
 use crate::error::{ApiError, ErrorBody, Reason};
+use crate::token_file::Token;
 use axum::Router;
 use axum::extract::{MatchedPath, Path, Query, Request, State};
 use axum::http::Method;
@@ -115,8 +116,18 @@ async fn observe_request(State(context): SharedContext, request: Request, next: 
     let route = route.map_or("unknown", MatchedPath::as_str).to_owned();
     let is_read = request.method().is_safe();
     let _token = (!is_read).then(|| context.write_requests.token());
-    let observation = context.metrics.observe_request(route, is_read);
+    let has_gateway_access = !is_read
+        && (context
+            .access
+            .authorize_write(&Token::Disabled, request.headers()))
+        .is_ok();
+    let mut observation = context.metrics.observe_request(route, is_read);
     let response = next.run(request).await;
+    match response.extensions().get() {
+        Some(Reason::Unauthorized | Reason::ForbiddenOrigin) => observation.mark_unauthorized(),
+        Some(Reason::AppNotHeld) if !has_gateway_access => observation.mark_unauthorized(),
+        _ => {}
+    }
     observation.record_status(response.status().as_u16());
     response
 }

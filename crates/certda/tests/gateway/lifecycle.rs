@@ -114,6 +114,25 @@ async fn a_forbidden_write_counts_as_failed() {
 }
 
 #[tokio::test]
+async fn an_unauthorized_write_does_not_count_as_failed() {
+    let network = TestNetwork::start();
+    std::fs::write(network.get_path("token"), "0123456789abcdef-token").unwrap();
+    let gateway = network.start_gateway("--token-file token").await;
+    let path = format!("/v1/apps/{STATE_ROOT}/blobs");
+    let from_page = (gateway.put(&path, "payload").basic_auth("user", Some("x")))
+        .header("origin", "https://example.com");
+    expect_error(from_page, 403, "forbidden_origin").await;
+    expect_error(gateway.put(&path, "payload"), 401, "unauthorized").await;
+    expect_error(gateway.put("/put", "payload"), 403, "app_not_held").await;
+    let status = expect_json(gateway.get("/v1/status")).await;
+    assert_eq!(status["failed_write_count"], 0);
+    let metrics = expect_bytes(gateway.get("/metrics")).await;
+    let metrics = str::from_utf8(&metrics).unwrap();
+    assert!(metrics.contains(r#"access="unauthorized""#), "{metrics}");
+    assert!(!metrics.contains(r#"access="write""#), "{metrics}");
+}
+
+#[tokio::test]
 async fn an_idle_gateway_logs_the_loss_and_the_return_of_its_quorum() {
     let network = TestNetwork::start();
     let log_path = network.get_path("gateway.log");
