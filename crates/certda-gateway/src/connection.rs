@@ -4,13 +4,13 @@ use crate::TrustedProxy;
 use crate::fair_share::RequestOrigin;
 use crate::half_close::HalfClose;
 use crate::idle_connections::ConnectionActivity;
+use crate::request_pacer::RequestPacer;
 use crate::transfer_deadline::{DeadlineStream, TransferDeadline};
 use crate::trusted_proxies::find_client_address;
 use axum::Router;
 use axum::body::Body;
 use axum::response::Response;
 use certda_net::ConnectionOwner;
-use futures::TryFutureExt;
 use http_body_util::BodyExt;
 use hyper::Request;
 use hyper::body::Incoming;
@@ -18,6 +18,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
 use std::pin::pin;
@@ -48,6 +49,7 @@ pub async fn serve_connection(
     peer: IpAddr,
     trusted_proxies: Arc<[TrustedProxy]>,
     router: Router,
+    pacer: Arc<RequestPacer>,
     client_timeout: Duration,
     activity: Arc<ConnectionActivity>,
 ) {
@@ -64,11 +66,19 @@ pub async fn serve_connection(
             source,
             abort_token,
         });
-        let (busy_guard, method) = (activity.record_request(), request.method().clone());
-        (router.call(half_close.observe_request(request))).map_ok(move |response| {
+        let request = half_close.observe_request(request);
+        let (router, pacer, activity) = (&router, &pacer, &activity);
+        async move {
+            // The connection counts as idle meanwhile, so it can be closed for a new one.
+            if activity.is_paced() {
+                let turn = pacer.wait_for_turn(source);
+                activity.close_token.run_until_cancelled(turn).await;
+            }
+            let (busy_guard, method) = (activity.record_request(), request.method().clone());
+            let response = router.call(request).await?;
             busy_guard.record_status(&method, response.status());
-            attach_body_guard(response, busy_guard)
-        })
+            Ok::<_, Infallible>(attach_body_guard(response, busy_guard))
+        }
     });
     let exchange = async {
         // The socket's first event also reports the input that has arrived.
@@ -120,4 +130,50 @@ async fn discard_input(socket: &mut TcpStream, client_timeout: Duration) -> io::
         deadline.record_progress(byte_count);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::idle_connections::IdleConnections;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    use tokio::net::TcpListener;
+    use tokio_util::sync::CancellationToken;
+
+    #[tokio::test]
+    async fn pipelined_requests_of_one_address_delay_another_task_by_few_requests() {
+        const CONNECTION_COUNT: usize = 100;
+        const PIPELINE_LENGTH: usize = 50;
+        static REQUEST_COUNT: AtomicUsize = AtomicUsize::new(0);
+        let router = Router::new().fallback(async || _ = REQUEST_COUNT.fetch_add(1, Relaxed));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (pacer, mut idle_connections) = (Arc::default(), IdleConnections::new(1024));
+        let requests = "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(PIPELINE_LENGTH);
+        let (mut clients, mut connections) = (Vec::new(), Vec::new());
+        for _ in 0..CONNECTION_COUNT {
+            let address = listener.local_addr().unwrap();
+            let mut client = TcpStream::connect(address).await.unwrap();
+            client.write_all(requests.as_bytes()).await.unwrap();
+            clients.push(client);
+            connections.push(serve_connection(
+                listener.accept().await.unwrap().0,
+                address.ip(),
+                Arc::default(),
+                router.clone(),
+                Arc::clone(&pacer),
+                Duration::from_secs(600),
+                Arc::new(idle_connections.create_activity(CancellationToken::new())),
+            ));
+        }
+        let _tasks = tokio::task::JoinSet::from_iter(connections);
+
+        // The first request of each connection is not paced.
+        let mut previous_count = 0;
+        while previous_count < CONNECTION_COUNT * PIPELINE_LENGTH {
+            tokio::task::yield_now().await;
+            let count = REQUEST_COUNT.load(Relaxed);
+            assert!(count - previous_count <= 2 * CONNECTION_COUNT, "{count}");
+            previous_count = count;
+        }
+    }
 }

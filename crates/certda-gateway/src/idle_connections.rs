@@ -55,6 +55,8 @@ enum Phase {
 struct ActivityState {
     phase: Phase,
     has_written: bool,
+    /// Its latest response was not that of a successful write.
+    is_paced: bool,
     /// Of its last entry in any table.
     key: IdleKey,
 }
@@ -89,6 +91,7 @@ impl IdleConnections {
             state: Mutex::new(ActivityState {
                 phase: Phase::New,
                 has_written: false,
+                is_paced: false,
                 key: (Instant::now(), self.connection_count),
             }),
             abort_token: CancellationToken::new(),
@@ -156,6 +159,12 @@ impl ConnectionActivity {
         self.state.lock().phase != Phase::New
     }
 
+    /// Whether its next request waits for the [pacer](crate::request_pacer). A first request does not,
+    /// since the listener accepts one connection at a time.
+    pub fn is_paced(&self) -> bool {
+        self.state.lock().is_paced
+    }
+
     pub fn record_request(self: &Arc<Self>) -> BusyGuard {
         let mut state = self.state.lock();
         state.phase = Phase::Busy;
@@ -206,9 +215,11 @@ impl BusyGuard {
     /// connection may be closed at once.
     pub fn record_status(&self, method: &Method, status: StatusCode) {
         let mut state = self.0.state.lock();
+        let is_successful_write = status.is_success() && !method.is_safe();
+        state.is_paced = !is_successful_write;
         if status == StatusCode::TOO_MANY_REQUESTS {
             state.key.0 = Instant::now();
-        } else if status.is_success() && !method.is_safe() {
+        } else if is_successful_write {
             (state.has_written, state.key.0) = (true, Instant::now() + GRACE_PERIOD);
         }
     }

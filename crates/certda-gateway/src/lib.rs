@@ -38,6 +38,7 @@ mod read_budget;
 mod read_overload;
 mod readiness;
 mod request_body;
+mod request_pacer;
 mod retrieval_budget;
 mod routes;
 mod server;

@@ -5,6 +5,7 @@ use crate::connection::serve_connection;
 use crate::context::GatewayContext;
 use crate::idle_connections::IdleConnections;
 use crate::readiness::monitor_quorum;
+use crate::request_pacer::RequestPacer;
 use crate::routes::create_router;
 use crate::status::serve_status_refreshes;
 use crate::{GatewayConfig, GatewayLimits, StartError, TrustedProxy};
@@ -108,6 +109,7 @@ impl Gateway {
         background_tasks.spawn(self.scanner.run_scans(self.scan_requests));
 
         let router = create_router(context.clone());
+        let pacer = Arc::new(RequestPacer::default());
         let client_timeout = context.limits.client_timeout;
         let shutdown_token = context.shutdown.clone();
         let mut connections = JoinSet::new();
@@ -126,6 +128,7 @@ impl Gateway {
                     address.ip(),
                     self.trusted_proxies.clone(),
                     router,
+                    pacer.clone(),
                     client_timeout,
                     activity,
                 ));

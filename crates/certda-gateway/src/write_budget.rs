@@ -76,6 +76,7 @@ pub struct AppShare {
     classes: SizeClasses,
     /// By [`WriteKind`].
     waiting_writes: [Semaphore; 2],
+    synchronizations: Semaphore,
 }
 
 /// The memory of one body.
@@ -114,6 +115,15 @@ impl RetrievalClasses {
 }
 
 impl AppShare {
+    /// A `synchronize` has no body, so no budget bounds the connections that it occupies.
+    pub fn admit_synchronization(&self) -> Result<SemaphorePermit<'_>, ApiError> {
+        self.synchronizations.try_acquire().map_err(|_| {
+            Reason::Overloaded.with_message(format!(
+                "{MAX_WAITING_WRITES_PER_APP} requests to synchronize this app are in progress; retry later"
+            ))
+        })
+    }
+
     fn admit_waiting_write(&self, kind: WriteKind) -> Result<SemaphorePermit<'_>, ApiError> {
         self.waiting_writes[kind as usize].try_acquire().map_err(|_| {
             Reason::Overloaded.with_message(format!(
@@ -150,6 +160,7 @@ impl WriteBudget {
         AppShare {
             classes: SizeClasses::new(names, self.share_capacities, self.max_blob_bytes),
             waiting_writes: [MAX_WAITING_WRITES_PER_APP; 2].map(Semaphore::new),
+            synchronizations: Semaphore::new(MAX_WAITING_WRITES_PER_APP),
         }
     }
 

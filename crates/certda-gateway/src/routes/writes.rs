@@ -261,6 +261,7 @@ pub async fn synchronize_app(
     headers: HeaderMap,
 ) -> Result<Json<Synchronization>, ApiError> {
     let app = context.authorize_write(app_id, &headers)?;
+    let _permit = app.share.admit_synchronization()?;
     app.preemption.preempt_writes().await;
     let result = app.writer.synchronize_requests().await.map_err(Into::into);
     let head = context.apps.check_key_change(&app, result).await?;

@@ -380,6 +380,18 @@ async fn writes_take_the_connections_of_waiting_reads() {
 }
 
 #[tokio::test]
+async fn one_app_has_at_most_256_synchronizations_in_progress() {
+    let network = TestNetwork::start();
+    let gateway = (network.start_gateway("--app-dir apps/app-0 --timeout 10m")).await;
+    network.run_localnet("pause 0-1");
+    let mut responses =
+        FuturesUnordered::from_iter((0..257).map(|_| gateway.synchronize_app().send()));
+    assert_eq!(responses.next().await.unwrap().unwrap().status(), 429);
+    network.run_localnet("resume 0-1");
+    assert_eq!(responses.next().await.unwrap().unwrap().status(), 200);
+}
+
+#[tokio::test]
 async fn the_followers_of_one_address_get_no_other_address_refused() {
     let network = TestNetwork::start();
     let options = "--app-dir apps/app-0 --max-connections 256 --trusted-proxy 127.0.0.1";
