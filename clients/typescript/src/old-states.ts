@@ -7,7 +7,8 @@ import { hexToBytes } from "./hex.js";
 import { sendNetworkRequest, type Network } from "./network.js";
 import { parseJsonObject, type Transport } from "./transport.js";
 
-const MAX_CONCURRENT_REQUEST_COUNT = 16;
+/** Each request listens to the caller's signal, and Node.js warns of a leak above 10 listeners. */
+const MAX_CONCURRENT_REQUEST_COUNT = 8;
 const MAX_CACHED_HASH_COUNT = 10_000;
 
 type Result = Certificate | VerificationError;

@@ -84,10 +84,12 @@ export class StateFollower {
       for (let chunk; (chunk = await response.readChunk());) {
         const events = parser.parseChunk(chunk);
         const files = events.filter(isState).map(({ data }) => extractCertificate(data));
-        const results = (await this.#verifyStates(files))?.values();
-        if (!results) return;
+        let results;
         for (const event of events) {
           if (isState(event)) {
+            // Not before the loop: a failure must keep an earlier id, which may be the stream's start.
+            results ??= (await this.#verifyStates(files))?.values();
+            if (!results) return;
             const certificate = requireState(requireValid(results.next().value));
             if (this.#acceptState(certificate)) yield certificate;
           } else if (event.name === "expired") {

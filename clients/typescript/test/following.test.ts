@@ -1,7 +1,7 @@
 /** Replay, following and amendments, against a gateway whose responses the test chooses. */
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
+import { getEventListeners, once } from "node:events";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
@@ -50,6 +50,8 @@ interface Scenario {
   getEvents?: (request: IncomingMessage) => string;
   /** Undefined for a denial. By default the validators confirm the states of `chain`. */
   getConfirmation?: (sequence: number) => string | undefined;
+  /** The first requests for a confirmation fail with these errors. */
+  confirmationErrors?: { status: number; reason: string }[];
 }
 
 async function startGateway(
@@ -69,6 +71,11 @@ async function startGateway(
       const start = Number(searchParams.get("after_epoch"));
       response.end(JSON.stringify({ amendments: amendments.slice(start, start + 1) }));
     } else if (pathname.endsWith("/confirmation")) {
+      const error = scenario.confirmationErrors?.shift();
+      if (error) {
+        response.writeHead(error.status).end(JSON.stringify({ error: { reason: error.reason } }));
+        return;
+      }
       const { getConfirmation = confirmChainState } = scenario;
       const confirmation = getConfirmation(Number(pathname.split("/").at(-2)));
       if (confirmation !== undefined) response.end(JSON.stringify({ confirmation }));
@@ -356,6 +363,41 @@ test("an idle app stays readable, and its confirmation is requested once", async
   assert.deepEqual(await collectSequences(client.replayBlocks(APP_ID)), [0, 1]);
 });
 
+test("a follower resumes from its first id after a confirmation has failed", async (context) => {
+  for (const error of [
+    { status: 503, reason: "unavailable" },
+    { status: 410, reason: "expired" },
+  ]) {
+    const lastEventIds: unknown[] = [];
+    const getEvents = ({ headers }: IncomingMessage) => {
+      lastEventIds.push(headers["last-event-id"]);
+      return `id: 0\n\nid: 1\n${formatEvent(getState(0))}`;
+    };
+    const scenario = { getEvents, confirmationErrors: [error] };
+    const client = await startGateway(context, scenario, { network: synthetic.network });
+    const states = client.followStates({ apps: [APP_ID] });
+    assert.equal((await states.next()).value.subject.sequence, 0n);
+    await states.return(undefined as never);
+    assert.deepEqual(lastEventIds, [undefined, "0"]);
+  }
+});
+
+// Node.js warns of a memory leak at the eleventh listener.
+test("the confirmations of many apps add at most 10 listeners to a signal", async (context) => {
+  const [{ signal }, listenerCounts] = [new AbortController(), [] as number[]];
+  const heads = Array.from({ length: 12 }, (_, index) =>
+    synthetic.certifyState(String(10 + index).repeat(32), undefined, Uint8Array.of(0), 0),
+  );
+  const getConfirmation = () => {
+    listenerCounts.push(getEventListeners(signal, "abort").length);
+    return undefined;
+  };
+  const scenario = { getEvents: () => heads.map(formatEvent).join(""), getConfirmation };
+  const client = await startGateway(context, scenario, { network: synthetic.network });
+  assert.deepEqual(await collectSequences(client.followStates({ signal })), ["old_epoch"]);
+  assert.ok(listenerCounts.length > 0 && Math.max(...listenerCounts) <= 10, String(listenerCounts));
+});
+
 test("a confirmation of a later epoch makes the client follow the amendments", async (context) => {
   const later = new SyntheticNetwork(4);
   const head = later.certifyState(APP_ID, undefined, Uint8Array.of(0));
@@ -375,4 +417,24 @@ test("known_issue_a_forged_timestamp_of_an_old_state_is_refused", async (context
   assert.throws(() => {
     assert.notEqual(certificate?.timestampMs, 1n, "the client returned a forged timestamp");
   }, /returned a forged timestamp/);
+});
+
+// Passes only while the assertion of the correct behavior fails.
+test("known_issue_an_unconfirmed_old_state_does_not_stop_other_apps", async (context) => {
+  const unconfirmed = synthetic.certifyState("08".repeat(32), undefined, Uint8Array.of(0), 0);
+  const getEvents = () => formatEvent(unconfirmed) + formatEvent(getState(5));
+  const scenario = { getEvents, confirmationErrors: [{ status: 503, reason: "unavailable" }] };
+  const client = await startGateway(context, scenario, { network: synthetic.network });
+  const states = client.followStates({
+    onRetry: (error) => {
+      throw error;
+    },
+  });
+  const outcome = await states.next().then(
+    ({ value }) => value.subject.appId,
+    (error: unknown) => (error as { reason?: string }).reason,
+  );
+  assert.throws(() => {
+    assert.equal(outcome, APP_ID, `the stream stopped with ${outcome}`);
+  }, /stopped with unavailable/);
 });
