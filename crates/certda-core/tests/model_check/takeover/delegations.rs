@@ -87,12 +87,14 @@ fn a_writer_key_takes_over_beside_a_liar_and_a_wipe() {
 
 #[test]
 fn a_writer_key_replaces_a_lost_blob() {
-    check_scenario(Scenario {
-        first_delegated_index: Some(1),
-        fast_quorum: 3,
-        expiry_count: 1,
-        ..FOUR
-    });
+    for fast_quorum in [3, 4] {
+        check_scenario(Scenario {
+            first_delegated_index: Some(1),
+            fast_quorum,
+            expiry_count: 1,
+            ..FOUR
+        });
+    }
 }
 
 /// The third writer meets the thief's messages, or has a lower number than the second.

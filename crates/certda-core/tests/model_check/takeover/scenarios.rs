@@ -157,15 +157,17 @@ fn five_and_seven_validators_beside_liars_and_a_wipe() {
     });
 }
 
-/// With the default `fast_quorum`, no expired block would be replaced.
+/// Only a lowered `fast_quorum` replaces a signed block. Only the default must tolerate a silent validator.
 #[test]
 fn a_lost_blob_is_replaced_beside_a_restart() {
-    check_scenario(Scenario {
-        fast_quorum: 3,
-        expiry_count: 1,
-        restart_count: 1,
-        ..FOUR
-    });
+    for fast_quorum in [3, 4] {
+        check_scenario(Scenario {
+            fast_quorum,
+            expiry_count: 1,
+            restart_count: 1,
+            ..FOUR
+        });
+    }
 }
 
 /// With `n` other than `3f + 1`, a blob can have fewer than `k` holders and more than `f`.
@@ -260,7 +262,7 @@ fn a_stored_header_without_an_intent_is_finished_or_replaced() {
     check_scenario(create_upgrade(LOCK, resize_committee(5, 0, FOUR)));
 }
 
-fn list_large_scenarios() -> [Scenario; 10] {
+fn list_large_scenarios() -> [Scenario; 12] {
     let with_liar = Scenario {
         byzantine_count: 1,
         ..LARGE
@@ -304,6 +306,14 @@ fn list_large_scenarios() -> [Scenario; 10] {
             expiry_count: 1,
             posts_states: true,
             unchecked_properties: &[NoSplitLocks],
+            ..with_liar
+        },
+        Scenario {
+            expiry_count: 1,
+            ..LARGE
+        },
+        Scenario {
+            expiry_count: 1,
             ..with_liar
         },
         upgrade(CANCELLATION, with_liar),
@@ -449,26 +459,28 @@ mod large {
     #[ignore = "takes minutes of CPU time"]
     fn a_lost_blob_with_three_writers_or_late_promises() {
         let scenario = Scenario {
-            fast_quorum: 3,
             expiry_count: 1,
             ..FOUR
         };
         check_scenario(Scenario {
-            fast_quorum: 4,
             writer_count: 3,
             content_count: 3,
             posts_states: true,
             ..scenario
         });
-        check_scenario(Scenario {
-            has_late_promises: true,
-            ..scenario
-        });
-        check_scenario(Scenario {
-            has_surviving_writers: true,
-            unchecked_properties: &[FreeSequence, NoWait],
-            ..scenario
-        });
+        for fast_quorum in [3, 4] {
+            check_scenario(Scenario {
+                fast_quorum,
+                has_late_promises: true,
+                ..scenario
+            });
+            check_scenario(Scenario {
+                fast_quorum,
+                has_surviving_writers: true,
+                unchecked_properties: &[FreeSequence, NoWait],
+                ..scenario
+            });
+        }
     }
 
     #[test]
