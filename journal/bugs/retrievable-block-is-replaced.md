@@ -12,7 +12,7 @@ The writer could not tell those cases from the usual one, in which waiting alway
 
 | The candidate's intent | Why k correct validators keep the blob |
 |---|---|
-| `Prepared`, with a `fast_quorum` of n | If more than f correct validators lack the intent, their promises drop it. Otherwise n - 2f of them have it with their fragments |
+| `Prepared`, with a `fast_quorum` of n, [while at most f validators report no fragment](adopted-intent-outlasts-expiry.md) | Once the correct validators have answered, n - 2f of them have their fragments |
 | `ConfirmedUpload`, which is new | The writer sends it after q answers to `Prepare`. A takeover repeats that kind, and never creates it |
 | Any other | They may not |
 
@@ -23,9 +23,13 @@ That takes more than f faults, or an app that has more bytes in flight than its 
 
 **Open.** A header can still be replaced, and then need a liar's vote, if its intent is of the third row:
 
-- With a lowered `fast_quorum`, [no rule avoids that](../fast-quorum-wait.md).
+- With a lowered `fast_quorum`, [no rule that keeps S3 avoids that](../fast-quorum-wait.md).
 - `post_state` sends `Confirmed` without a `Prepare`, and so does a takeover for a prepared intent. A `Prepare` first would close the first case, at one more round trip whenever a validator is slow.
   The second needs a request that makes validators keep a blob without replacing their intents. Neither was built.
 
 **Tests.** `an_expired_header_is_not_replaced_while_its_voter_is_slow`, and the model's `an_expired_block_is_not_replaced_beside_a_liar`, which is the scenario that was expected to fail.
 `known_issue_a_replacement_needs_the_vote_of_a_liar` now runs it with `post_state`. The model's scenarios that need a replacement now lower `fast_quorum` or use `post_state`, since they would otherwise meet none.
+
+**Review.** Those scenarios had become weaker. With a lowered `fast_quorum` the model checks progress only if all validators answer, and with `post_state` it excuses the wait for a lost blob.
+So the default settings were no longer checked with an expiry beside a restart, a delegation, late promises or surviving writers, or in random runs. They now run beside the changed scenarios.
+The review also found two chains that this fix blocked: one with [an adopted intent](adopted-intent-outlasts-expiry.md), and one with [a takeover's intent](later-intent-releases-kept-fragment.md).

@@ -9,7 +9,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::borrow::BorrowMut;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Kept for ever, whatever the retention. One received from a peer is unverified.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -271,6 +271,17 @@ impl AppState {
                     timestamp.unwrap_or_default(),
                 )
             })
+            .collect()
+    }
+
+    /// [`Self::list_expired_blobs`], and the blobs of a takeover's intents. Such an intent replaces an
+    /// earlier one without bringing the fragment, which may therefore expire before it.
+    pub fn list_unfinished_blobs(&self, horizon: Timestamp) -> BTreeSet<(u64, BlobId)> {
+        let marked_round = self.intents.mark.map(|mark| mark.round);
+        (self.intents.accepted.iter())
+            .filter(|intent| marked_round < Some(intent.round))
+            .map(|intent| (intent.header.sequence, intent.header.blob_id))
+            .chain(self.list_expired_blobs(horizon).into_keys())
             .collect()
     }
 

@@ -29,9 +29,8 @@ pub enum Keepers {
     /// chain beside a silent validator, so they count as absent.
     #[default]
     Unknown,
-    /// The intent needs all validators. Either `k` correct ones have it with their fragments, or the
-    /// correct ones' promises drop it.
-    EnoughUnlessDropped,
+    /// The intent needs all validators, so all stored the blob if the header was signed.
+    AllIfSigned,
     /// A quorum has synced an intent with its fragments.
     Enough,
 }
@@ -43,9 +42,19 @@ impl Keepers {
             IntentKind::Prepared { fast_quorum, .. }
                 if usize::from(fast_quorum) >= thresholds.validator_count() =>
             {
-                Self::EnoughUnlessDropped
+                Self::AllIfSigned
             }
             _ => Self::Unknown,
+        }
+    }
+
+    /// Whether a takeover waits for expired fragments, while `missing_count` validators report no
+    /// fragment of any age. If at most `f` do once the correct ones have answered, `k` of those have one.
+    pub fn is_blob_kept(self, missing_count: usize, thresholds: Thresholds) -> bool {
+        match self {
+            Self::Unknown => false,
+            Self::AllIfSigned => missing_count <= thresholds.max_faulty(),
+            Self::Enough => true,
         }
     }
 }

@@ -58,8 +58,7 @@ pub(super) enum Step {
     StoreCandidate {
         header: StateHeader,
         needs_offer: bool,
-        /// Expired fragments do not count as absent.
-        is_kept: bool,
+        keepers: Keepers,
         promise_count: usize,
     },
     ConfirmCandidate {
@@ -108,7 +107,7 @@ struct CandidateBlob {
     stored_at: Option<Timestamp>,
     absent: BTreeSet<ValidatorIndex>,
     needs_offer: bool,
-    is_kept: bool,
+    keepers: Keepers,
     /// The promises that precede the answers in `absent`.
     promise_count: usize,
 }
@@ -402,7 +401,6 @@ impl Chain {
                 round: earlier_round,
                 keepers,
             } = candidate;
-            let is_kept = keepers != Keepers::Unknown;
             let promise_count = takeover.promises.promise_count();
             // A validator that lacked its fragment may have accepted it before its late promise.
             let is_outdated = |blob: &CandidateBlob| {
@@ -411,17 +409,17 @@ impl Chain {
             };
             let blob = takeover.blobs.get(&header);
             if blob.is_none_or(|blob| (blob.needs_offer && !needs_offer) || is_outdated(blob))
-                || blob.is_some_and(|blob| blob.stored_at.is_none() && blob.is_kept != is_kept)
+                || blob.is_some_and(|blob| blob.stored_at.is_none() && blob.keepers != keepers)
             {
                 self.steps.push_back(Step::StoreCandidate {
                     header,
                     needs_offer,
-                    is_kept,
+                    keepers,
                     promise_count,
                 });
                 let blob = takeover.blobs.entry(header).or_default();
                 (blob.needs_offer, blob.promise_count) = (needs_offer, promise_count);
-                blob.is_kept = is_kept;
+                blob.keepers = keepers;
                 blob.absent.clear();
             }
             let blob = &takeover.blobs[&header];

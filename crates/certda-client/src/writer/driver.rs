@@ -338,7 +338,7 @@ impl Driver {
                 Step::StoreCandidate {
                     header,
                     needs_offer,
-                    is_kept,
+                    keepers,
                     promise_count,
                 } => {
                     let events = self.create_event_sender();
@@ -347,7 +347,7 @@ impl Driver {
                             &context,
                             header,
                             needs_offer,
-                            is_kept,
+                            keepers,
                             promise_count,
                             events,
                         )

@@ -14,7 +14,8 @@ use super::retrieval::BlobOffer;
 use crate::ReadError;
 use candidate_blob::wait_for_fragments;
 use certda_core::{
-    Certificate, Mark, Promises, Request, Response, StateHeader, Successor, Verified, WriterRound,
+    Certificate, Keepers, Mark, Promises, Request, Response, StateHeader, Successor, Verified,
+    WriterRound,
 };
 use certda_net::JobClass;
 use futures::future::{FutureExt, OptionFuture};
@@ -145,13 +146,13 @@ impl Drop for LoggedBlocks<'_> {
 }
 
 /// Has a quorum store the blob of a candidate, and reports the validators without a usable fragment
-/// meanwhile. With `needs_offer`, it starts only once a call has brought the block. With `is_kept`, an
-/// expired fragment is usable.
+/// meanwhile. With `needs_offer`, it starts only once a call has brought the block. `keepers` decides
+/// whether an expired fragment is usable.
 pub(super) async fn store_candidate(
     context: &Arc<Context>,
     header: StateHeader,
     needs_offer: bool,
-    is_kept: bool,
+    keepers: Keepers,
     promise_count: usize,
     events: Sender<Event>,
 ) -> Result<Event, Interruption> {
@@ -176,7 +177,7 @@ pub(super) async fn store_candidate(
     let fragments = match blob {
         Some(blob) => Fragments::OnRequest(blob),
         None if context.client.network.has_expiry() => {
-            wait_for_fragments(context, header, is_kept, &mut report_absent).await?
+            wait_for_fragments(context, header, keepers, &mut report_absent).await?
         }
         None => Fragments::OfHeader(header),
     };

@@ -56,7 +56,9 @@ impl Index {
                 bytes_per_second => retention.compute_period_bytes(bytes_per_second),
             };
             let mut kept_bytes = 0_u64;
-            let blobs = state.list_expired_blobs(self.progress.horizon).into_keys();
+            let blobs = state
+                .list_unfinished_blobs(self.progress.horizon)
+                .into_iter();
             for (_, blob_id) in blobs.take(MAX_KEPT_BLOB_COUNT) {
                 let entry = self.check_fragment(self.load_blob(blob_id)?)?;
                 if let (Some(location), Some(promised)) = (entry.get_location(), entry.promised)

@@ -7,7 +7,9 @@ use crate::writer::exchange::{Exchange, Fragments};
 use crate::writer::observations::compute_grace_period;
 use crate::writer::retrieval::read_blob;
 use crate::{ReadError, Reader};
-use certda_core::{List, Network, Request, Response, StateHeader, Timestamp, ValidatorIndex};
+use certda_core::{
+    Keepers, List, Network, Request, Response, StateHeader, Timestamp, ValidatorIndex,
+};
 use futures::FutureExt;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,11 +27,11 @@ const RETRIEVAL_TIMEOUT_DIVISOR: u32 = 4;
 type Claims = BTreeMap<ValidatorIndex, Option<Timestamp>>;
 
 /// Returns once `q` validators claim the blob of `header`, or this writer has it. Meanwhile passes
-/// the validators without a usable fragment to `report_absent`. With `is_kept`, an expired one is usable.
+/// the validators without a usable fragment to `report_absent`. `keepers` decides about an expired one.
 pub(super) async fn wait_for_fragments<F: Future<Output = ()>>(
     context: &Arc<Context>,
     header: StateHeader,
-    is_kept: bool,
+    keepers: Keepers,
     report_absent: impl FnMut(BTreeSet<ValidatorIndex>) -> F,
 ) -> Result<Fragments, Interruption> {
     let (sender, receiver) = watch::channel(Claims::new());
@@ -38,7 +40,7 @@ pub(super) async fn wait_for_fragments<F: Future<Output = ()>>(
         blob = context.offers.wait_for_blob(&header) => Ok(Fragments::OnRequest(blob)),
         result = poll_claims(context, &header, &sender) => result.map(|()| Fragments::OfHeader(header)),
         fragments = retrieve_candidate(context, header) => Ok(fragments),
-        never = watch_absences(context, receiver, is_kept, report_absent) => match never {},
+        never = watch_absences(context, receiver, keepers, report_absent) => match never {},
     }
 }
 
@@ -96,7 +98,7 @@ async fn retrieve_candidate(context: &Context, header: StateHeader) -> Fragments
 async fn watch_absences<F: Future<Output = ()>>(
     context: &Context,
     mut claims: watch::Receiver<Claims>,
-    is_kept: bool,
+    keepers: Keepers,
     mut report_absent: impl FnMut(BTreeSet<ValidatorIndex>) -> F,
 ) -> std::convert::Infallible {
     let reader = Reader::new(context.client.clone());
@@ -116,13 +118,16 @@ async fn watch_absences<F: Future<Output = ()>>(
     loop {
         tokio::select! {
             biased;
-            () = &mut clock_sample, if !is_kept => has_time = true,
+            () = &mut clock_sample => has_time = true,
             _ = claims.changed() => {}
         }
-        let now = has_time.then(|| reader.estimate_validator_time());
+        let answers = claims.borrow_and_update().clone();
+        let missing_count = answers.values().filter(|own| own.is_none()).count();
+        let is_kept = keepers.is_blob_kept(missing_count, context.thresholds());
+        let now = (has_time && !is_kept).then(|| reader.estimate_validator_time());
         let network = network.get_latest();
         let is_usable = |promised| now.is_none_or(|now| !is_unusable(&network, promised, now));
-        let absent = (claims.borrow_and_update().iter())
+        let absent = (answers.iter())
             .filter(|(_, promised)| !promised.is_some_and(is_usable))
             .map(|(validator, _)| *validator)
             .collect();

@@ -29,7 +29,7 @@ fn a_missing_fragment_counts_only_if_it_was_requested_after_the_promise() {
     let create_request = |promise_count| Step::StoreCandidate {
         header,
         needs_offer: false,
-        is_kept: false,
+        keepers: certda_core::Keepers::Unknown,
         promise_count,
     };
     let report_absence = |promise_count| Event::BlobAbsent {

@@ -69,10 +69,11 @@ impl Takeovers {
                     .for_each(|node| node.fragments |= get_blob_bit(path));
                 return Some(WriterInput::CandidateStored(path, false));
             }
+            let is_kept = self.is_blob_kept(nodes, 0, path, upload.keepers);
             // The writer renews no fragment of a blob that it cannot retrieve, so those expire in time.
             let lacking = (0..nodes.len()).filter(|index| {
-                (self.scenario.has_leftover_fragments && !upload.is_kept)
-                    || !self.has_usable_fragment(&nodes[*index], path, upload.is_kept)
+                (self.scenario.has_leftover_fragments && !is_kept)
+                    || !self.has_usable_fragment(&nodes[*index], path, is_kept)
             });
             let absent: IndexSet = lacking.map(|index| 1 << index).sum();
             if !upload.needs_offer && absent != upload.absent {

@@ -4,7 +4,7 @@ use super::state::{IndexSet, LETTERS, get_blob_bit, list_index_sets, list_indexe
 use super::writer::{Request, Writer, get_answer_bit};
 use super::*;
 use crate::fixtures::create_round;
-use certda_core::{Lock, LockKind};
+use certda_core::{Keepers, Lock, LockKind};
 
 impl Takeovers {
     pub(super) fn list_starts(&mut self, steps: &mut Steps) {
@@ -109,6 +109,18 @@ impl Takeovers {
         self.has_fragment(node, path) || (is_kept && node.kept_fragments & get_blob_bit(path) != 0)
     }
 
+    /// Whether a writer that hears `nodes` waits for expired fragments. `liar_count` others report none.
+    pub(super) fn is_blob_kept(
+        &self,
+        nodes: &[Node],
+        liar_count: usize,
+        path: Path,
+        keepers: Keepers,
+    ) -> bool {
+        let missing = (nodes.iter()).filter(|node| !self.has_usable_fragment(node, path, true));
+        keepers.is_blob_kept(missing.count() + liar_count, self.thresholds)
+    }
+
     /// Whether `k` of `nodes` deliver a fragment to a writer, expired or not.
     pub(super) fn is_retrievable(&self, nodes: &[Node], path: Path) -> bool {
         let is_holder = |node: &&Node| self.has_usable_fragment(node, path, true);
@@ -148,10 +160,12 @@ impl Takeovers {
                 let input = WriterInput::CandidateStored(path, upload.needs_offer || is_lost);
                 steps.push(self.create_writer_step(next, writer_index, input));
             }
+            let liar_count = self.scenario.byzantine_count;
+            let is_kept = self.is_blob_kept(&state.nodes, liar_count, path, upload.keepers);
             let lacking = state
                 .nodes
                 .iter()
-                .filter(|node| !self.has_usable_fragment(node, path, upload.is_kept));
+                .filter(|node| !self.has_usable_fragment(node, path, is_kept));
             let absent: IndexSet = (lacking.map(|node| node.indexes[writer_index].into()))
                 .chain(state.nodes.len()..self.scenario.validator_count)
                 .map(|index| 1 << index)

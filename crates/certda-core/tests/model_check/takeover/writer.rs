@@ -6,7 +6,7 @@ use super::promises::View;
 use super::state::{IndexSet, SEQUENCE_COUNT, list_indexes};
 use super::*;
 use crate::fixtures::{KEY_STEP, create_certificate, create_header, create_round};
-use certda_core::{AppId, Subject, Timestamp, ValidatorIndex, Verified};
+use certda_core::{AppId, Keepers, Subject, Timestamp, ValidatorIndex, Verified};
 use rustc_hash::FxBuildHasher;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -24,8 +24,7 @@ pub struct Request {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct CandidateUpload {
     pub needs_offer: bool,
-    /// Expired fragments do not count as absent.
-    pub is_kept: bool,
+    pub keepers: Keepers,
     promise_count: usize,
     /// The validators that were last reported to lack their fragments.
     pub absent: IndexSet,
@@ -237,12 +236,12 @@ impl Writer {
             Step::StoreCandidate {
                 header,
                 needs_offer,
-                is_kept,
+                keepers,
                 promise_count,
             } => {
                 let upload = CandidateUpload {
                     needs_offer,
-                    is_kept,
+                    keepers,
                     promise_count,
                     absent: 0,
                 };

@@ -41,7 +41,11 @@ pub(super) async fn force_recovery(
 }
 
 /// Wipes the disks of `lost` at once, and forces the recovery of the first `forced_count`.
-async fn wipe_and_force_recovery(world: &World, lost: &[ValidatorIndex], forced_count: usize) {
+pub(super) async fn wipe_and_force_recovery(
+    world: &World,
+    lost: &[ValidatorIndex],
+    forced_count: usize,
+) {
     wipe_disks(world, lost);
     for &index in &lost[..forced_count] {
         force_recovery(world, index).await.unwrap();

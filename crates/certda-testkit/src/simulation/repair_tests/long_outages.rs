@@ -4,6 +4,7 @@ use super::super::process::Host;
 use super::failover_app::WriteFlow::{FastQuorum, OneCall, TwoCalls};
 use super::failover_app::{FailoverApp, create_block, find_proposed_header, post_state};
 use super::failovers::{assert_lost_header_is_finished, start_app};
+use super::forced_recoveries::wipe_and_force_recovery;
 use super::*;
 use certda_client::WriteError;
 
@@ -158,5 +159,44 @@ async fn the_blob_of_an_expired_header_outlasts_replaced_disks() {
     // Enough for the deletion of a fragment that is not kept.
     post_blobs(&world, 1, None).await;
     sleep(OUTAGE_DURATION).await;
+    assert_lost_header_is_finished(&app).await;
+}
+
+/// Validators 1 and 2 adopt the prepared intent without its fragment, so no promises can drop it.
+#[tokio::test(start_paused = true)]
+async fn an_adopted_intent_delays_a_takeover_only_until_the_expiry() {
+    let (world, app) = start_app(4, &[], RETENTION).await;
+    app.interrupt_prepare(app.primary, OneCall, &[0]).await;
+    wipe_and_force_recovery(&world, &to_indexes(&[1, 2]), 1).await;
+    sleep(Duration::from_secs(120)).await;
+    stop_validator(&world, 3, Duration::from_secs(3600));
+    assert_eq!(synchronize_with_retries(&app).await, 1);
+    assert_eq!(app.continue_chain(app.add_host()).await.unwrap(), 1);
+    finish_test(&world);
+}
+
+/// Validators 0 to 2 keep the blob. A takeover renews the intent of validator 0 without its fragment,
+/// and gives validator 3 the fragment without the intent.
+#[tokio::test(start_paused = true)]
+async fn a_later_intent_keeps_the_expired_fragment_of_an_earlier_one() {
+    let (world, app) = start_app(4, &[], SHORT_RETENTION).await;
+    for (without_fragment, without_intent) in [(3, 3), (0, 3)] {
+        let (process, writer) =
+            app.start_writer(app.add_host(), move |validator, request| match request {
+                Request::Prepare { .. } | Request::StoreBlob { .. } => {
+                    validator.0 != without_fragment
+                }
+                Request::ConfirmIntent(_) => validator.0 != without_intent,
+                request => find_proposed_header(request).is_none(),
+            });
+        process.spawn(async move { drop(post_state(&writer, OneCall, STATE_ROOT).await) });
+        sleep(Duration::from_secs(3)).await;
+        process.kill();
+        isolate_validators(&world).await;
+        // Its certificate proves the time, so the validators delete what has expired.
+        post_blobs(&world, 1, None).await;
+        sleep(OUTAGE_DURATION).await;
+    }
+    stop_validator(&world, 1, Duration::from_secs(3600));
     assert_lost_header_is_finished(&app).await;
 }
