@@ -14,7 +14,7 @@ Take n = 4 and `fast_quorum` = 3. V0 reports the prepared intent of H and has it
 In run A, one of V1 and V2 votes for the rival first, say V1. Until then V0, V1 and the writer see the same as in B2. There the liar V2 now stops voting.
 V3 has locked H and V1 its rival, so neither can get three votes, even after V3 returns. Progress in run A therefore costs the chain in run B2 for good, while waiting costs only time in both.
 
-This is the known bound for Byzantine agreement in two steps: with n = 3f + 1, the fast path needs all n.
+The argument depends on S3. A protocol in which signed answers release a lock [avoids the wait](remaining-waits.md#review), at the cost of a second signature for each write.
 
 **What we did.** With a retention, the wait now [ends by itself](bugs/takeover-renews-last-fragments.md) once V0's fragment has expired, because retries no longer renew it. That accepts run B2 if a correct validator is cut off for one and a half retentions.
 Without a retention it lasts until the validator answers or is replaced, or the app posts the block.

@@ -44,3 +44,28 @@ Each of these affects the reads of that app alone. An audit of all apps names th
 | A head with [two old certificates](bugs/successors-ready-without-idle-blocks.md), each on at most f validators | **Open**, and it keeps a successor from `ready`. The app's signature on the head, as above, would end it |
 
 The waits for `ready` affect no app's writes or reads, but they delay the replacement of disks and seats.
+
+## Review
+
+An independent review checked each argument against its premises. It ran none of the alternatives below.
+
+**Premise 2 is a choice of this protocol.** P3 needs one certificate at each sequence, and not one vote. In PBFT and Tendermint, a validator votes only beside q signed answers from the same round,
+and such a proof from a later round releases its lock. A write here already has those two round trips, but the answers to `Prepare` and to a new round are unsigned. Call that protocol *votes with rounds*.
+It would cost each validator one more signature and verification for each write. Its signed answers would have to outlast a lost disk as locks do, which is where [the rule with denials](replacement-review.md) forked.
+Two votes for rivals would also no longer prove a fault. So "unavoidable" above means "under S3" wherever the next table names that protocol.
+
+| Case | Could no protocol avoid it? |
+|---|---|
+| A lowered `fast_quorum` | **Refuted** by votes with rounds. In run B2, V1 votes for the rival only beside the signed answers of V0, V1 and V2, and those release the lock of V3. The bound for two steps concerns one round trip, and this write has two. The argument holds under S3 |
+| An invalid or lost blob with more than f locks | Agreed that no protocol can replace the header. The wait is unavoidable only while every certificate promises storage. The certificate without that promise, which the old head with an expired blob needs, would end it too |
+| A dropped header's holders | **Refuted** by votes with rounds, as in the first row. The argument holds under S3 |
+| Locks of earlier releases, and a hidden replacement | Agreed. The missing evidence is in records that are already written, so no later protocol can supply it |
+| An old head with rivals locked | Agreed for a head that is already stored. It takes an app that has signed rivals, and votes with rounds would keep new ones from being locked |
+| Overdue votes, or debt | Agreed that it is a limit, and no lack of evidence |
+| Locked rivals of a pending head | **Refuted** by votes with rounds: at most one header of a round can be locked, and the latest proof releases the other locks. The argument holds while the app's signature suffices for a vote |
+| A header of an ended key | Agreed for a header without an intent. An honest writer's header has its intent on q validators, so f + 1 reports of that intent could show that a correct one accepted it before the key ended. That case is **open**. Adopted intents must not count, since a liar can plant them |
+| A certificate from just before the expiry | Agreed that it is no proof, so it is **open**. The review found no rule either |
+| Liars and an abandoned upload | Agreed |
+| A damaged fragment beside a silent validator | Agreed only if a slow validator is no fault. Run B needs the damaged validator, and f more that lie or do not answer. The fault model counts an unreachable validator against P1, so it has f + 1 faults. The wait is therefore a margin beyond that model, and the rule of 60 s would end it |
+| A read by id while f validators catch up | Agreed, with the premise of forced recoveries that it names |
+| The rows marked open | They claim no impossibility. With a retention, the wait for an adopted intent [ends by itself](bugs/adopted-intent-outlasts-expiry.md) |
