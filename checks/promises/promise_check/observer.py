@@ -36,7 +36,7 @@ class Observer:
         call.end_ms = get_time_ms()
         call.outcome = EXIT_OUTCOMES.get(result.returncode, f"exit_{result.returncode}")
         if result.returncode:
-            call.detail = result.stderr[-300:]
+            call.detail = result.stderr[-2000:]
         # Exit code 4 stands for two results, which only the message distinguishes.
         if call.outcome == "not_found" and "not found" not in result.stderr:
             call.outcome = "expired"
