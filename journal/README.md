@@ -160,6 +160,7 @@ validator. The [glossary](../docs/glossary.md) has the present terms. T1, T2 and
 | [promise-check-one-machine.md](promise-check-one-machine.md) | The promise check on one machine |
 | [promise-check-switchovers.md](promise-check-switchovers.md) | The promise check for switchovers, revocations and range proofs, and its first runs on wire version 3 |
 | [promise-check-nominal-load.md](promise-check-nominal-load.md) | The promise check with 100 validators at nominal load, for release 0.3.0 |
+| [promise-check-after-0.3.md](promise-check-after-0.3.md) | The promise check with disk faults and a runner for several hosts, and its second whole run at nominal load |
 | [promise-check-pending-states.md](promise-check-pending-states.md) | Which pending states the promise check accepts |
 | [load-generator.md](load-generator.md) | The load generator |
 | [newcomer-check.md](newcomer-check.md) | Following the docs as a new user |

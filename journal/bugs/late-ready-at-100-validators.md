@@ -1,6 +1,6 @@
 # At 100 validators, `ready` took up to 350 s after a series of faults
 
-Found by the whole promise check on `fece9b9`, on an idle machine. **[Fixed](#fix) in the simulation. The whole check has not been repeated since.**
+Found by the whole promise check on `fece9b9`, on an idle machine. **[Fixed](#fix) in the simulation, but still open at nominal load:** a [later run](../promise-check-after-0.3.md#the-reports) took up to 362 s, and confirmed the cause.
 
 **Symptom.** 100 recoveries exceeded 240 s. Writes and reads continued, and no validator lacked a sampled fragment.
 

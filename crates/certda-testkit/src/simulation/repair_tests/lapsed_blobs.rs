@@ -103,3 +103,25 @@ async fn successors_show_the_expiry_of_a_state_whose_segment_a_longer_retention_
     );
     finish_test(&world);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an intact validator left `ready`")]
+async fn known_issue_an_intact_validator_stays_ready_after_a_longer_retention() {
+    let world = start_with_retention(SHORT).await;
+    let (_process, writer) = create_writer(&world);
+    post_block(&writer, 0).await;
+    sleep(SHORT + DELETION_DELAY).await;
+    post_block(&writer, 1).await;
+    assert!(is_ready_without_backlog(&world, V1));
+    change_retention(&world, Some(LONG)).await;
+    let mut has_stayed_ready = true;
+    for _ in 0..100 {
+        has_stayed_ready &= is_ready_without_backlog(&world, V1);
+        sleep(Duration::from_millis(100)).await;
+    }
+    finish_test(&world);
+    assert!(
+        has_stayed_ready,
+        "known issue: an intact validator left `ready`"
+    );
+}
