@@ -40,7 +40,7 @@ as the runbooks say: the first rehearsal ended there, since no earlier amendment
 
 ## Rehearsals
 
-All had 10 validators and blocks of 61,696 bytes. The one machine was saturated by other jobs.
+Except for `run-local`, all had 10 validators and blocks of 61,696 bytes. The one machine was saturated by other jobs.
 
 | Commit | Run | Reports |
 |---|---|---|
@@ -48,6 +48,8 @@ All had 10 validators and blocks of 61,696 bytes. The one machine was saturated 
 | `e5eee85b` | Part 1 with 300 apps on 17 machines, and disks of the real size | 1 expired block that read as pending, and 11,804 late events of all apps. Two closed drafts and one refusal were errors of the check |
 | `7ddb58cf` | `run-local`, at a load average of 135 | An overloading app got 81% of its quota, and its later writes took 1.3 s |
 | `df8ab5f4` | Part 0 with 20 apps on one machine | None |
+| After the run and its fixes | Part 1 with 60 apps on one machine | One disk filled, 150 s after its machine was replaced |
+| The same | `run-local`, at a load average of 120 to 170 | An overloading app got 88% of its quota. The machine's load is the likely cause, which was not tested |
 
 ## The run, on `df8ab5f4`
 
