@@ -1,6 +1,6 @@
 # At 100 validators, `ready` took up to 350 s after a series of faults
 
-Found by the whole promise check on `fece9b9`, on an idle machine. **[Fixed](#fix) in the simulation, but still open at nominal load:** a [later run](../promise-check-after-0.3.md#the-reports) took up to 362 s, and confirmed the cause.
+Found by the whole promise check on `fece9b9`, on an idle machine. **[Fixed](#fix) in the simulation, but still open at nominal load:** a [later run](../promise-check-after-0.3.md#the-reports) took up to 362 s, and confirmed the cause. A [second fix](#second-fix-the-timeout-began-too-late) has been measured only in the simulation.
 
 **Symptom.** 100 recoveries exceeded 240 s. Writes and reads continued, and no validator lacked a sampled fragment.
 
@@ -73,6 +73,53 @@ so a late answer to the second round could drop a blob that the third had relied
 | No pacing for a late third round | After a crash of all, 100 validators would run it in the same second, which has [overloaded a machine](../background-work.md) |
 | Counting a late exchange of the second round for the third | Most peers are counted early, so it would save only the last few exchanges |
 
-**What remains.** A partition that begins before the holders' first polls, within about 20 s of a restart, still adds its length to the 60 s. A write lag adds up to 30 s to those 20.
+**What remains.** A partition that begins before the holders' first polls, within about 20 s of a restart, still adds its length to the 60 s.
 
 A slow liar as the kth holder has [another cause](abandoned-uploads-delay-recovery.md).
+
+## Second fix: the timeout began too late
+
+In the full-size run on `df8ab5f4`, all validators restarted at 835 s, a partition lasted from 895 to 926 s, and they were `ready` at 1,020 s.
+
+**Cause.** A partition does not restart `HOLDER_TIMEOUT`. But for some votes it had not begun 60 s after the restart. Two sampled holders gave up their blobs between 930 and 951 s,
+so their first polls came 35 to 56 s after the restart. The second round then stayed at 45 of 66 peers, and ended at 1,012 s, which fits first polls after the partition.
+A vote's first poll waited for four things in sequence: the holder's own first round (incomplete after 16 s on one sample), the write lag (up to 30 s), in a backlog the vote window, and its rank (up to 15 s).
+The record does not show the share of each. All four exist to limit *completions*, and none is a reason to delay a poll.
+
+**Startup polls.** For 80 s after its start, a validator polls for each vote of its first 40 s once that is 4 s old, and again every 4 s, until the vote's first regular task.
+An inconclusive result begins the timeout, and `k` trusted claims cancel it. Such a poll completes, settles and gives up nothing.
+
+**Late ranks retry for a recovering peer.** After the vote window, one inconclusive poll made a late rank wait the whole 60 s, although the next poll might have settled the vote.
+That is likely just after a partition, while links reconnect. It now retries with the usual backoff while a peer waits. Only a unit test covers this, and its gain was not measured.
+
+| 25 validators in `fault_series.rs`, seconds from the first restart | Before | After |
+|---|---|---|
+| No write lag, false claims | 214 | 214 |
+| A write lag, silent validators | 280 | 218 |
+| A write lag, false claims | 274 | 214 |
+
+*Safety.* The rule for giving up is unchanged, and so is everything that a recovering validator does.
+
+1. A vote is given up only by a regular task that is inconclusive at least 60 s after an earlier inconclusive poll, each with a quorum. A startup poll uses the same function and the same criteria, so it is such a poll.
+2. Nothing ever set a minimum age above 4 s for the earlier poll: without a lag, rank 0 polls then, and any holder may draw rank 0.
+3. A poll reads the peers' promises, so it does not depend on the holder's own history. A vote whose certificate the holder has yet to fetch leaves the schedule when that arrives.
+4. A startup poll cannot overwrite what a regular task has found, since its result is dropped once one has begun.
+5. Further retries only add chances to complete or settle a vote.
+
+What does change: in a backlog, unreachable holders used to get up to a minute beyond the documented 60 s by accident. And as before, if the 60 s end in a partition,
+the first inconclusive poll after it gives the vote up, even if the missing holder is only slow to reconnect. The blob is then undecided, nobody denies it, and its holders keep retrying.
+
+*Cost.* At most one more poll a second, of at most 256 votes, for 80 s after a start. No peer can trigger these. A liar that pretends to recover costs a late rank about three more polls for each inconclusive vote.
+
+| Not built | Why |
+|---|---|
+| Counting the time of a partition, or a poll that was short of holders, toward the timeout | A correct holder that is unreachable in one poll alone would be given up |
+| A timeout for each silent validator, not for each vote | A validator can return, vote and fail again between two polls. It also does nothing against false claims |
+| Ignoring the write lag after a start | All holders would complete honest writes that are merely late, when the network is busiest |
+
+**Still open.** A partition that begins within about 20 s of a restart, or that prevents the first poll of a holder that did not restart, still adds its length to the 60 s.
+
+**A longer retention** took 55 intact validators out of `ready` for 85 s in the same run. They have forgotten only votes from before the old expiry cutoff, so the second round could wait
+for those alone, with `lost_until` at that cutoff. That would not suffice: a peer answers only once it has resolved every vote from before it entered the epoch (H3), and the amendment begins an epoch.
+The request would have to say that the asker kept its seat. Skipping the round is unsafe, because corrected clocks also lower the cutoff, and then revive hidden certificates whose promises still hold.
+`known_issue_a_recent_abandoned_upload_delays_ready_after_a_longer_retention` is expected to fail.

@@ -82,7 +82,11 @@ pub const POLL_GRACE_PERIOD: Duration = Duration::from_millis(100);
 /// How long holders that claim or answer nothing can delay a recovering peer. It cannot wait for
 /// ever, because a silent Byzantine validator looks the same.
 pub const HOLDER_TIMEOUT: Duration = Duration::from_secs(60);
-/// After that, a vote is undecided. One poll retries this many such votes.
+/// The least time between two of the polls that begin that timeout after a start.
+pub const STARTUP_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Such a poll is repeated for a vote whose blob may have `k` holders.
+pub const STARTUP_POLL_RETRY_DELAY: Duration = Duration::from_secs(4);
+/// After `HOLDER_TIMEOUT`, a vote is undecided. One poll retries this many such votes.
 pub const MAX_UNDECIDED_POLL_LENGTH: usize = 8;
 /// Past this many undecided votes, an app gets no new vote for a time after the latest of them:
 /// `UNDECIDED_VOTE_PENALTY` for each one in excess.

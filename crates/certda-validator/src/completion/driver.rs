@@ -5,7 +5,7 @@ use super::schedule::{Outcome, Schedule, Task};
 use crate::tuning::{
     BACKLOG_EXTENSION, BACKLOG_TASK_INTERVAL, CONCURRENT_COMPLETION_COUNT, ITEMS_PER_APPS_LOCK,
     MAX_COMPLETION_BATCH_LENGTH, MAX_POLL_LENGTH, MAX_UNDECIDED_POLL_LENGTH, MIN_RETRY_DELAY,
-    SCAN_INTERVAL, SLOW_ATTEMPT_DURATION,
+    SCAN_INTERVAL, SLOW_ATTEMPT_DURATION, STARTUP_POLL_INTERVAL,
 };
 use crate::validator::Validator;
 use certda_core::{AppId, ProposalBody, Record, Refusal, Subject, Timestamp, ValidatorIndex};
@@ -79,6 +79,7 @@ impl Validator {
         let mut queue = AttemptQueue::default();
         let (mut polls, mut attempts) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut fragment_checks = FuturesUnordered::new();
+        let (mut startup_polls, mut startup_poll_at) = (FuturesUnordered::new(), Instant::now());
         let (mut next_scan_at, mut paused_until) = (Instant::now(), Instant::now());
         let mut backlog_task_at = Instant::now();
         let (mut was_in_outage, mut checked_decrease_count) = (false, 0);
@@ -93,6 +94,11 @@ impl Validator {
                     let max_count = max_count * usize::from(paused_until <= Instant::now());
                     let tasks = self.scan_votes(&mut schedule, extension, max_count, damage_count);
                     polls.extend((!tasks.is_empty()).then(|| self.examine_tasks(tasks)));
+                    if startup_polls.is_empty() && startup_poll_at <= Instant::now() && self.can_vote() {
+                        startup_poll_at = Instant::now() + STARTUP_POLL_INTERVAL;
+                        let tasks = schedule.take_startup_tasks(&self.log);
+                        startup_polls.extend((!tasks.is_empty()).then(|| self.examine_tasks(tasks)));
+                    }
                     let decrease_count = self.get_expiry_cutoff().decrease_count;
                     if fragment_checks.is_empty() && decrease_count != checked_decrease_count {
                         // The last check left out votes that are unexpired again.
@@ -105,6 +111,11 @@ impl Validator {
                 }
                 Some(result) = fragment_checks.next() => {
                     let _: Result<(), Refusal> = result;
+                }
+                Some((findings, _)) = startup_polls.next() => {
+                    for (task, finding) in findings {
+                        schedule.record_startup_outcome(&task, finding.err());
+                    }
                 }
                 Some((findings, has_quorum)) = polls.next() => {
                     let has_ended_outage = was_in_outage && has_quorum == Some(true);

@@ -3,6 +3,7 @@
 //! Every vote needs its blob certified, or ruled out. A header that borders on a certificate needs
 //! a certificate of its own too. Holders take turns by rank, so that one of them does the work.
 
+mod startup_polls;
 mod summary;
 
 pub(super) use summary::Summary;
@@ -94,7 +95,9 @@ struct Entry {
     /// The proposal of the next task, and when it was selected. Later proposals do not replace it.
     selected: Option<Box<(ProposalBody, Instant)>>,
     first_failed_at: Option<Instant>,
-    /// The first inconclusive task since the holders last delivered.
+    /// When a poll may precede the first task. `None` once a task has begun, or needs no timeout.
+    startup_poll_at: Option<Instant>,
+    /// The first inconclusive task or startup poll since the holders last delivered.
     inconclusive_since: Option<Instant>,
     /// Holders that may not exist have had `HOLDER_TIMEOUT`.
     is_given_up: bool,
@@ -109,6 +112,21 @@ struct Entry {
 }
 
 impl Entry {
+    /// The caller sets `is_window_closed` if the task may be final.
+    fn create_task(&self, goal: Goal, body: ProposalBody, selected_at: Instant) -> Task {
+        Task {
+            goal,
+            is_renewal: self.vote.is_renewal,
+            is_own: self.vote.is_own,
+            initial_damage_count: self.initial_damage_count,
+            selected_at,
+            started_at: Instant::now(),
+            voted_at: self.voted_at.max(body.timestamp()),
+            is_window_closed: false,
+            body,
+        }
+    }
+
     fn reset_backoff(&mut self, max_due_at: Instant) {
         if self.first_failed_at.take().is_some()
             && let Phase::Waiting { due_at } = &mut self.phase
@@ -131,7 +149,10 @@ pub(super) struct Schedule {
     network: Arc<Network>,
     own_index: ValidatorIndex,
     apps: BTreeMap<AppId, BTreeMap<Goal, Entry>>,
+    started_at: Instant,
     scanned_at: Option<Instant>,
+    /// A recovering peer waits for the earlier votes, in its second or third round.
+    awaited_until: Option<Instant>,
     /// The store's `damage_count` before the last scan.
     damage_count: Option<u64>,
     vote_windows: VoteWindows,
@@ -145,7 +166,9 @@ impl Schedule {
             network,
             own_index,
             apps: BTreeMap::new(),
+            started_at: Instant::now(),
             scanned_at: None,
+            awaited_until: None,
             damage_count: None,
             vote_windows: VoteWindows::default(),
             last_polled_apps: [None; 2],
@@ -227,6 +250,7 @@ impl Schedule {
                 rank: 0,
                 selected: None,
                 first_failed_at: None,
+                startup_poll_at: Some(now + CERTIFICATE_TIMEOUT),
                 inconclusive_since: None,
                 is_given_up: false,
                 is_undecided,
@@ -325,8 +349,8 @@ impl Schedule {
         can_start: bool,
     ) {
         let (mut apps, now) = (std::mem::take(&mut self.apps), Instant::now());
-        let undeferred_until = (awaited_until.filter(|_| lag < BACKLOG_EXTENSION))
-            .map(|until| until + self.compute_closing_duration());
+        self.awaited_until = awaited_until.map(|until| until + self.compute_closing_duration());
+        let undeferred_until = self.awaited_until.filter(|_| lag < BACKLOG_EXTENSION);
         for (goal, entry) in apps.values_mut().flatten() {
             let timeout = match goal.is_intent() && awaited_until <= entry.resolved_until {
                 true => self.compute_closing_duration().max(CERTIFICATE_TIMEOUT),
@@ -439,18 +463,13 @@ impl Schedule {
             entry.phase = Phase::Waiting { due_at };
             return None;
         }
-        entry.phase = Phase::Running;
-        let voted_at = entry.voted_at.max(body.timestamp());
+        (entry.phase, entry.startup_poll_at) = (Phase::Running, None);
+        let task = entry.create_task(goal, body, selected_at);
         Some(Task {
-            goal,
-            is_renewal: entry.vote.is_renewal,
-            is_own: entry.vote.is_own,
-            initial_damage_count: entry.initial_damage_count,
-            selected_at,
-            started_at: now,
-            voted_at,
-            is_window_closed: self.compute_open_duration(voted_at, wall_time).is_zero(),
-            body,
+            is_window_closed: self
+                .compute_open_duration(task.voted_at, wall_time)
+                .is_zero(),
+            ..task
         })
     }
 
@@ -549,9 +568,12 @@ impl Schedule {
                 let elapsed = now - *entry.inconclusive_since.get_or_insert(now);
                 entry.is_given_up = elapsed >= HOLDER_TIMEOUT;
                 entry.is_undecided |= entry.is_given_up;
+                let is_awaited = entry.resolved_until < self.awaited_until;
                 match HOLDER_TIMEOUT.saturating_sub(elapsed) {
                     Duration::ZERO => backoff,
                     remaining if entry.rank < EARLY_RANK_COUNT => remaining.min(backoff),
+                    // One missing answer must not cost a recovering peer the whole timeout.
+                    remaining if open_duration.is_zero() && is_awaited => remaining.min(backoff),
                     remaining if open_duration.is_zero() => remaining,
                     // The first poll after the vote window can be final.
                     remaining => remaining.min(open_duration + stagger),

@@ -8,6 +8,7 @@ const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(240);
 const ABANDONMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// A third round is paced only while apps write.
 const WRITE_INTERVAL: Duration = Duration::from_millis(1500);
+const LAGGING_INTERVAL: Duration = Duration::from_millis(100);
 
 fn start_abandoning(world: &Arc<World>, holders: Vec<ValidatorIndex>, interval: Duration) {
     let app = Arc::new(create_app(world));
@@ -33,6 +34,20 @@ fn start_writing(world: &Arc<World>) {
     });
 }
 
+/// Repeats the submission of an old certificate, so that the validators see the largest write lag.
+fn start_lagging(world: &Arc<World>, period: std::ops::Range<Instant>) {
+    let (app, validators) = (Arc::new(create_app(world)), world.scenario.list_honest());
+    app.process.clone().spawn(async move {
+        let draft = app.create_draft(None, true);
+        let certificate = app.propose_blob(&draft, &validators).await.unwrap();
+        sleep_until(period.start).await;
+        while Instant::now() < period.end {
+            app.notify_certificate(certificate.clone(), &validators);
+            sleep(LAGGING_INTERVAL).await;
+        }
+    });
+}
+
 fn crash_validators(world: &World, indexes: std::ops::Range<u16>, downtime_s: u64) {
     for index in indexes.map(ValidatorIndex) {
         (world.cluster.lock().get_node(index)).stop_for(Duration::from_secs(downtime_s));
@@ -41,10 +56,14 @@ fn crash_validators(world: &World, indexes: std::ops::Range<u16>, downtime_s: u6
 
 /// Returns the time from the first restart until every correct validator is ready. A tenth of the
 /// validators lie, and no `2f` peers can be compared without a holder of the abandoned uploads.
-async fn measure_recovery(validator_count: u16) -> Duration {
+/// With `has_write_lag`, two apps of three lag from the crash of all validators until the partition.
+async fn measure_recovery(
+    validator_count: u16,
+    lie: ValidatorBehavior,
+    has_write_lag: bool,
+) -> Duration {
     let group_size = validator_count.div_ceil(10);
-    let liars = (validator_count - group_size..validator_count)
-        .map(|index| (index, ValidatorBehavior::FalseInventories));
+    let liars = (validator_count - group_size..validator_count).map(|index| (index, lie));
     let liars = Vec::from_iter(liars);
     let world = start_network_with_parameters(validator_count, &liars, Parameters::default()).await;
     let honest = world.scenario.list_honest();
@@ -57,6 +76,9 @@ async fn measure_recovery(validator_count: u16) -> Duration {
 
     let started_at = Instant::now();
     let get_instant = |seconds| started_at + Duration::from_secs(seconds);
+    if has_write_lag {
+        (0..2).for_each(|_| start_lagging(&world, get_instant(140)..get_instant(190)));
+    }
     sleep_until(get_instant(30)).await;
     crash_validators(&world, 0..group_size, 5);
     sleep_until(get_instant(50)).await;
@@ -92,13 +114,27 @@ async fn measure_recovery(validator_count: u16) -> Duration {
 /// Of 25 validators, 9 have a late rank for each blob.
 #[tokio::test(start_paused = true)]
 async fn validators_are_ready_in_time_after_a_crash_of_all_and_a_partition() {
-    assert!(measure_recovery(25).await <= MAX_RECOVERY_DURATION);
+    let duration = measure_recovery(25, ValidatorBehavior::FalseInventories, false).await;
+    assert!(duration <= MAX_RECOVERY_DURATION);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_lag_before_the_partition_does_not_delay_ready_beside_silent_validators() {
+    let duration = measure_recovery(25, ValidatorBehavior::Silent, true).await;
+    assert!(duration <= MAX_RECOVERY_DURATION);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_lag_before_the_partition_does_not_delay_ready_beside_false_claims() {
+    let duration = measure_recovery(25, ValidatorBehavior::FalseInventories, true).await;
+    assert!(duration <= MAX_RECOVERY_DURATION);
 }
 
 #[tokio::test(start_paused = true)]
 #[ignore = "takes about four minutes"]
 async fn a_hundred_validators_are_ready_in_time_after_a_crash_of_all_and_a_partition() {
-    assert!(measure_recovery(100).await <= MAX_RECOVERY_DURATION);
+    let duration = measure_recovery(100, ValidatorBehavior::FalseInventories, false).await;
+    assert!(duration <= MAX_RECOVERY_DURATION);
 }
 
 /// `n = 13`. Three peers lie and four hold the upload, so five count at once, of the eight that a round needs.

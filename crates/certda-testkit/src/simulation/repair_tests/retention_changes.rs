@@ -534,3 +534,22 @@ async fn an_expired_vote_after_a_longer_retention_does_not_delay_ready() {
     assert!(is_ready_after_expired_vote(false).await);
     assert!(is_ready_after_expired_vote(true).await);
 }
+
+/// No validator has forgotten a vote as recent as the upload, so none would have to wait for it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a recent upload delays ready")]
+async fn known_issue_a_recent_abandoned_upload_delays_ready_after_a_longer_retention() {
+    let world = start_with_retention(MEDIUM).await;
+    sleep(MEDIUM + DELETION_DELAY).await;
+    stop_seat(&world, V3, LONG);
+    let app = create_app(&world);
+    app.propose_blob(&app.create_draft(None, true), &[V1]).await;
+    certify_retention(&world, &[], Some(LONG));
+    deliver_to_seats(&world, [V0, V1, V2]).await;
+    sleep(Duration::from_secs(30)).await;
+    let recovery = get_seat_status(&world, V0).unwrap().recovery;
+    assert!(
+        recovery.is_none(),
+        "known issue: a recent upload delays ready: {recovery:?}"
+    );
+}

@@ -162,3 +162,47 @@ async fn early_poll_of_a_late_rank_settles_nothing_and_is_repeated_after_the_win
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_an_inconclusive_startup_poll_before_the_first_task_begins_the_timeout() {
+    let (inconclusive, postponed) = (Some(Outcome::Inconclusive), Some(Outcome::Postponed));
+    for (first, second, has_task_begun, is_given_up) in [
+        (inconclusive, inconclusive, false, true),
+        (inconclusive, postponed, false, true),
+        (inconclusive, None, false, false),
+        (inconclusive, inconclusive, true, false),
+        (postponed, inconclusive, false, false),
+        (Some(Outcome::ShortOfHolders), inconclusive, false, false),
+    ] {
+        let (mut schedule, state, wall_time) = create_deferred_vote().await;
+        let (app_id, goal, entry) = get_only_entry(&schedule);
+        let poll = entry.create_task(goal, goal.find_body(&state).unwrap(), Instant::now());
+        if has_task_begun {
+            schedule
+                .start_task(app_id, goal, &state, wall_time)
+                .unwrap();
+        }
+        schedule.record_startup_outcome(&poll, first);
+        tokio::time::advance(HOLDER_TIMEOUT).await;
+        schedule.record_startup_outcome(&poll, second);
+        assert!(!get_only_entry(&schedule).2.is_given_up);
+        let task = schedule.start_task(app_id, goal, &state, wall_time);
+        schedule.record_outcome(&task.unwrap(), Outcome::Inconclusive, wall_time);
+        assert_eq!(get_only_entry(&schedule).2.is_given_up, is_given_up);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_rank_retries_within_the_timeout_only_for_a_recovering_peer() {
+    let backoff = MIN_RETRY_DELAY + RANK_INTERVAL * EARLY_RANK_COUNT;
+    for (is_awaited, expected_delay) in [(false, HOLDER_TIMEOUT), (true, backoff)] {
+        let (mut schedule, state, wall_time) = create_deferred_vote().await;
+        let (now, wall_time) = (Instant::now(), wall_time + HOLDER_TIMEOUT);
+        schedule.update_phases(Duration::ZERO, is_awaited.then_some(now), wall_time, true);
+        let (app_id, goal, _) = get_only_entry(&schedule);
+        let task = schedule.start_task(app_id, goal, &state, wall_time);
+        schedule.record_outcome(&task.unwrap(), Outcome::Inconclusive, wall_time);
+        let due_at = now + expected_delay;
+        assert!(get_only_entry(&schedule).2.phase == Phase::Waiting { due_at });
+    }
+}
