@@ -70,8 +70,12 @@ pub fn run_validator(options: &GlobalOptions, arguments: ValidatorArguments) -> 
 fn restart_process() -> Result<()> {
     tracing::warn!("restarting to rebuild the corrupt index");
     flush_log_queue();
-    let arguments = std::env::args_os().skip(1);
-    let error = std::process::Command::new(std::env::current_exe()?)
+    // A file that has replaced the running binary may be another release, which would upgrade the
+    // data directory. The fallback is not the default, since it renames the process to `exe`.
+    let executable = std::env::current_exe().ok().filter(|path| path.exists());
+    let mut arguments = std::env::args_os();
+    let error = std::process::Command::new(executable.unwrap_or_else(|| "/proc/self/exe".into()))
+        .arg0(arguments.next().unwrap_or_default())
         .args(arguments.filter(|argument| argument != "--recover"))
         .exec();
     Err(error).context("cannot restart the process to rebuild the corrupt index")

@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
@@ -53,7 +53,11 @@ impl Workspace {
 
     /// `arguments` are separated by spaces.
     pub fn build_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_certda"));
+        self.build_command_for(Path::new(env!("CARGO_BIN_EXE_certda")), arguments)
+    }
+
+    pub fn build_command_for(&self, executable: &Path, arguments: &str) -> Command {
+        let mut command = Command::new(executable);
         command
             .args(arguments.split_whitespace())
             .current_dir(self.directory.path())

@@ -56,6 +56,24 @@ fn run_program(program: &str, flags: &str, paths: &[&Path]) {
     assert!(status.unwrap().success(), "{program} {flags} {paths:?}");
 }
 
+/// Returns once validator `index` has noticed the damage.
+fn corrupt_index(workspace: &Workspace, index: usize) {
+    let directory = workspace.resolve_path(&format!("net/validators/{index}"));
+    // A merge can replace a table before the scrub has read it.
+    wait_until(|| {
+        let tables = std::fs::read_dir(directory.join("data/index/tables"));
+        let log = std::fs::read_to_string(directory.join("validator.log")).unwrap();
+        if log.contains("corrupt") {
+            return true;
+        }
+        for table in tables.into_iter().flatten().flatten() {
+            let file = std::fs::File::options().write(true).open(table.path());
+            let _ = file.and_then(|mut file| file.write_all(b"damaged!"));
+        }
+        false
+    });
+}
+
 #[test]
 fn validators_rebuild_their_corrupt_indexes_without_an_operator_and_keep_their_locks() {
     let workspace = Workspace::with_localnet(SHORT_WINDOW);
@@ -64,20 +82,7 @@ fn validators_rebuild_their_corrupt_indexes_without_an_operator_and_keep_their_l
     let get_pids = || [0, 1].map(|index| get_validator(&workspace, index)["pid"].take());
     let expected_pids = get_pids();
     for index in [0, 1] {
-        let directory = workspace.resolve_path(&format!("net/validators/{index}"));
-        // A merge can replace a table before the scrub has read it.
-        wait_until(|| {
-            let tables = std::fs::read_dir(directory.join("data/index/tables"));
-            let log = std::fs::read_to_string(directory.join("validator.log")).unwrap();
-            if log.contains("corrupt") {
-                return true;
-            }
-            for table in tables.into_iter().flatten().flatten() {
-                let file = std::fs::File::options().write(true).open(table.path());
-                let _ = file.and_then(|mut file| file.write_all(b"damaged!"));
-            }
-            false
-        });
+        corrupt_index(&workspace, index);
         wait_for_log_entry(&workspace, index, "building the index from the segments");
     }
     workspace.wait_until_ready();
@@ -90,6 +95,31 @@ fn validators_rebuild_their_corrupt_indexes_without_an_operator_and_keep_their_l
         let log = workspace.read_file(&format!("net/validators/{index}/validator.log"));
         assert!(!String::from_utf8_lossy(&log).contains("locks may be lost"));
     }
+}
+
+#[test]
+fn a_validator_restarts_its_own_build_although_its_binary_was_replaced() {
+    let workspace = Workspace::with_localnet(SHORT_WINDOW);
+    let executable = workspace.resolve_path("certda");
+    let original = Path::new(env!("CARGO_BIN_EXE_certda"));
+    run_program("cp", "", &[original, &executable]);
+    workspace.run_json("localnet kill --dir net 0");
+    let mut command = workspace.build_command_for(&executable, "localnet start --dir net 0");
+    assert_exit_code(&command.output().unwrap(), 0);
+    workspace.write_file("replacement", "#!/bin/sh\nexit 1\n");
+    let replacement = workspace.resolve_path("replacement");
+    run_program("install", "-m 755", &[&replacement, &executable]);
+    workspace.write_blob("block-0", 1000);
+    workspace.run_json(&format!("post block-0 --state-root {}", format_root(1)));
+    let expected_pid = get_validator(&workspace, 0)["pid"].take();
+    corrupt_index(&workspace, 0);
+    wait_for_log_entry(&workspace, 0, "restarting to rebuild the corrupt index");
+    wait_until(|| {
+        assert_eq!(get_validator(&workspace, 0)["pid"], expected_pid);
+        let log = workspace.read_file("net/validators/0/validator.log");
+        String::from_utf8_lossy(&log).contains("building the index from the segments")
+    });
+    workspace.wait_until_ready();
 }
 
 #[test]
