@@ -78,12 +78,24 @@ fn assess_times(
     }
 }
 
+/// The time between two queries of a validator with `peer_count` peers.
+fn compute_query_interval(peer_count: u32, is_urgent: bool) -> Duration {
+    (ROUND_DURATION / peer_count).min(match is_urgent {
+        true => URGENT_QUERY_INTERVAL,
+        false => MAX_QUERY_INTERVAL,
+    })
+}
+
+/// The time in which each correct peer sends a query.
+fn compute_max_silence(peer_count: u32) -> Duration {
+    2 * compute_query_interval(peer_count, false) * peer_count + SILENCE_MARGIN
+}
+
 impl Validator {
     /// The queries overlap, so that silent peers delay no other's query.
     pub(crate) async fn run_clock_monitor(self: Arc<Self>) {
         let peer_count = u32::try_from(self.network.validators().len() - 1).unwrap_or(u32::MAX);
-        let interval = (ROUND_DURATION / peer_count).min(MAX_QUERY_INTERVAL);
-        let (max_silence, mut time) = (2 * interval * peer_count + SILENCE_MARGIN, Duration::ZERO);
+        let (max_silence, mut time) = (compute_max_silence(peer_count), Duration::ZERO);
         let query_peer = async |peer, is_urgent: bool, time| {
             let is_answered = self.sample_peer_clock(peer).await;
             (self.links).record_query(peer, is_answered, time, max_silence);
@@ -98,11 +110,7 @@ impl Validator {
         for (query_index, peer) in (0..).zip(peers) {
             let is_urgent =
                 query_index < u64::from(peer_count) || self.assess_clock().problem.is_some();
-            let step = if is_urgent {
-                URGENT_QUERY_INTERVAL
-            } else {
-                interval
-            };
+            let step = compute_query_interval(peer_count, is_urgent);
             let mut delay = pin!(sleep(step));
             time += step;
             loop {
@@ -205,6 +213,17 @@ mod tests {
                 .filter(|found| found.refuses_proposals)
                 .count(),
         )
+    }
+
+    #[test]
+    fn two_rounds_of_urgent_queries_fit_into_the_accepted_silence() {
+        for peer_count in 3..1024 {
+            let round_duration = compute_query_interval(peer_count, true) * peer_count;
+            assert!(
+                2 * round_duration + SILENCE_MARGIN <= compute_max_silence(peer_count),
+                "peer_count {peer_count}"
+            );
+        }
     }
 
     #[test]
