@@ -22,7 +22,7 @@ That file shows nothing on another host, or with a read-only configuration. So t
 A validator that sees a notice of its own above the one in its directory has lost its locks.
 
 - Any q - 1 and 2f + 1 of the n - 1 peers [share a correct one](restart-misses-recovery-notice.md), so each restart sees the latest notice before it votes.
-- A peer that has lost its disk answers nobody until its own full pass has restored the notices.
+- A peer that has lost its disk answers nobody until its own full pass has restored the notices. That [needs q - 1 holders](replaced-disks-erase-recovery-notice.md).
 - Only the validator can sign, so a liar causes no lock loss. Notices of earlier keys are dropped, since those keys may leak.
 - The number is at least the clock in milliseconds. With a plain counter, a liar could keep the notice of an interrupted recovery, and later show it to a directory whose counter is lower.
 - A forced recovery has no quorum. It signs a notice for its own directory only, so that its next start is no lock loss.

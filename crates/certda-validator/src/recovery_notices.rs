@@ -1,7 +1,7 @@
 //! Reveals that this validator has voted from another data directory, on whichever host (S10).
 //!
-//! Every other directory must recover first, and `2f + 1` peers store a notice of that before it votes.
-//! Any `q - 1` answers to a restart include a correct one of them. See journal/bugs/run-on-empty-mount-point.md.
+//! Every other directory must recover first, and its peers store a notice of that before it votes.
+//! Any `q - 1` answers to a restart include a correct holder. See journal/bugs/run-on-empty-mount-point.md.
 
 use crate::peers::PeerError;
 use crate::validator::Validator;
@@ -136,13 +136,15 @@ impl Validator {
         Ok(notice)
     }
 
-    /// Returns whether `2f + 1` peers have stored a new notice.
+    /// Returns whether `2f + 1` peers, and at least `q - 1`, have stored a new notice. With fewer, a liar
+    /// could be the only holder in the full pass of another holder that has lost its disk.
     pub(crate) async fn announce_recovery(&self) -> Result<bool, Refusal> {
         let request = Request::StoreRecoveryNotice(self.create_recovery_notice().await?);
         let peers = self.shuffle_peers().into_iter();
         let responses =
             FuturesUnordered::from_iter(peers.map(|peer| self.call_peer(peer, &request)));
-        let peer_count = self.network.thresholds().full_pass_peer_count();
+        let thresholds = self.network.thresholds();
+        let peer_count = (thresholds.full_pass_peer_count()).max(thresholds.quorum() - 1);
         let stored = responses.filter(|response| ready(matches!(response, Ok(Response::Done))));
         Ok(stored.take(peer_count).count().await == peer_count)
     }

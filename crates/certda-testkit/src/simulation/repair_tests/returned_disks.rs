@@ -88,8 +88,9 @@ async fn a_return_is_a_lock_loss_although_2f_of_five_peers_have_missed_the_recov
     }
     let original_disk = exchange_disk(&world, None);
     sleep(VOTE_WINDOW / 2).await;
+    // Three holders are too few, since a liar could hide the notice from one that loses its disk.
     assert!(
-        world
+        !world
             .wait_until(2 * VOTE_WINDOW, || is_voting(&world))
             .await
     );
