@@ -57,7 +57,7 @@ windows. Restarting during an outage with 28 large logs takes the old code to 47
 
 | Resource | Limit | Beyond it |
 |---|---|---|
-| Bodies of up to 1 MiB in flight | Three quarters of `--max-buffered`. With several apps, each may use a quarter of that. Blob posts leave a quarter of either to states and blocks | Waits up to 3 × `--timeout`, then 429 |
+| Bodies of up to 1 MiB in flight | Three quarters of `--max-buffered`. With several apps, each may use a quarter of that, and a quarter is kept for the first MiB of each. Blob posts leave a quarter of either to states and blocks | Waits up to 3 × `--timeout`, then 429 |
 | Larger bodies in flight | The other quarter, and at least one largest body. With several apps, each may use half | The same |
 | Blobs that a takeover or a state post retrieves, because too few validators hold them | The app's part of those budgets. While they are full, one blob of all apps uses the read budget | They are retrieved in turn |
 | Writes that wait for an earlier sequence | All but 512 of `--max-connections`, and 256 for each app. Half of the connections once others wait | 429 for the highest sequence of an app. Those that have waited longest keep theirs |

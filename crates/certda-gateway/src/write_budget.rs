@@ -4,6 +4,9 @@
 //! each, an app has a share, so a stalled app cannot exhaust it. A request acquires in one order
 //! (small before large, share before total), which rules out a deadlock. Bodies of unknown length grow
 //! in the large budget, and those that may still grow always leave room for one to reach its limit.
+//!
+//! The shares of a few apps add up to the total. So between share and total, a small body takes either
+//! its app's allowance or a part of the surplus, which leaves a quarter of the total to the allowances.
 
 use crate::budget::{ByteBudget, Reservation};
 use crate::error::{ApiError, Reason};
@@ -17,6 +20,8 @@ use tokio::time::Instant;
 pub const MAX_SMALL_BODY_BYTES: u64 = 1 << 20;
 /// A waiting write occupies a connection, and one app must not occupy all of them.
 pub const MAX_WAITING_WRITES_PER_APP: usize = 256;
+/// An allowance is at most the small budget divided by this.
+const ALLOWANCE_DIVISOR: u64 = 64;
 
 /// Waiting blobs must leave memory and waiting slots to the states that follow them.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,10 +66,26 @@ impl SizeClasses {
             WriteKind::State => vec![&self.small],
         }
     }
+
+    async fn reserve_parts(
+        &self,
+        kind: WriteKind,
+        size: u64,
+        deadline: Instant,
+    ) -> Result<Vec<Reservation>, ApiError> {
+        let mut parts = Vec::new();
+        for budget in self.select_budgets(kind, size) {
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            parts.push(budget.reserve(size, timeout).await?);
+        }
+        Ok(parts)
+    }
 }
 
 pub struct WriteBudget {
     total: SizeClasses,
+    /// The part of `total.small` that all apps together may hold beyond their allowances.
+    surplus: SizeClasses,
     /// The part of `total.large` that growing bodies may hold.
     growing_bodies: ByteBudget,
     share_capacities: [u64; 2],
@@ -74,6 +95,8 @@ pub struct WriteBudget {
 
 pub struct AppShare {
     classes: SizeClasses,
+    /// By [`WriteKind`].
+    allowances: [ByteBudget; 2],
     /// By [`WriteKind`].
     waiting_writes: [Semaphore; 2],
     synchronizations: Semaphore,
@@ -145,6 +168,7 @@ impl WriteBudget {
         let spare_bytes = large_bytes.saturating_sub(max_blob_bytes);
         Self {
             total: SizeClasses::new(names, [small_bytes, large_bytes], max_blob_bytes),
+            surplus: SizeClasses::new(names, [small_bytes / 4 * 3, 0], max_blob_bytes),
             growing_bodies: ByteBudget::new(
                 names[1],
                 spare_bytes - spare_bytes % MAX_SMALL_BODY_BYTES,
@@ -157,8 +181,11 @@ impl WriteBudget {
 
     pub fn create_app_share(&self) -> AppShare {
         let names = ["app's small write", "app's large write"];
+        let allowance_bytes =
+            (self.total.small.get_capacity_bytes() / ALLOWANCE_DIVISOR).min(MAX_SMALL_BODY_BYTES);
         AppShare {
             classes: SizeClasses::new(names, self.share_capacities, self.max_blob_bytes),
+            allowances: std::array::from_fn(|_| ByteBudget::new(names[0], allowance_bytes)),
             waiting_writes: [MAX_WAITING_WRITES_PER_APP; 2].map(Semaphore::new),
             synchronizations: Semaphore::new(MAX_WAITING_WRITES_PER_APP),
         }
@@ -183,14 +210,21 @@ impl WriteBudget {
         size: u64,
     ) -> Result<BodyReservation, ApiError> {
         let _permit = (share.map(|share| share.admit_waiting_write(kind))).transpose()?;
-        let start = Instant::now();
+        let deadline = Instant::now() + self.queue_timeout;
         let mut parts = Vec::new();
-        for classes in (share.map(|share| &share.classes).into_iter()).chain([&self.total]) {
-            for budget in classes.select_budgets(kind, size) {
-                let timeout = self.queue_timeout.saturating_sub(start.elapsed());
-                parts.push(budget.reserve(size, timeout).await?);
+        if let Some(share) = share {
+            parts = share.classes.reserve_parts(kind, size, deadline).await?;
+            if size <= MAX_SMALL_BODY_BYTES {
+                let allowance = &share.allowances[kind as usize];
+                let fits_allowance = size <= allowance.get_capacity_bytes();
+                tokio::select! {
+                    biased;
+                    part = allowance.wait_for_bytes(size), if fits_allowance => parts.push(part),
+                    surplus = self.surplus.reserve_parts(kind, size, deadline) => parts.extend(surplus?),
+                }
             }
         }
+        parts.extend(self.total.reserve_parts(kind, size, deadline).await?);
         Ok(BodyReservation {
             parts,
             size,
@@ -305,6 +339,22 @@ mod tests {
             };
             assert_eq!(tokio::join!(blobs, states).1, 16);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_bodies_of_twelve_apps_delay_no_body_of_another() {
+        let capacities = BudgetCapacities::new(1 << 30, 64 << 20);
+        let budget = WriteBudget::new(&capacities, 64 << 20, Duration::from_secs(90));
+        let shares = Vec::from_iter((0..13).map(|_| budget.create_app_share()));
+        let reserve = |index: usize, kind| budget.reserve_body(Some(&shares[index]), kind, 1 << 20);
+        let kinds = [WriteKind::Blob, WriteKind::State];
+        let stalled = (0..2400).map(|index| reserve(index % 12, kinds[index / 1200]));
+        let others = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            kinds.map(|kind| reserve(12, kind).now_or_never())
+        };
+        let (_stalled, others) = tokio::join!(futures::future::join_all(stalled), others);
+        assert!(matches!(others, [Some(Ok(_)), Some(Ok(_))]));
     }
 
     #[tokio::test(start_paused = true)]
