@@ -20,9 +20,9 @@ The gateway had four cores of a busy machine, and the table shows the median and
 | Pipelined `/health` on 6,000 connections | 2,787 ms, 7,101 ms | 33 ms, 78 ms |
 | `/metrics` on 18,000 connections | 603 ms, 4,324 ms | 41 ms, 695 ms |
 
-**Cost.** A read on an open connection takes one more round of the scheduler.
+**Cost.** A read on an open connection takes one more round of the scheduler. An independent test compared release builds with 128 or 256 connections of one address, in three alternating runs on a saturated machine.
+No request failed. Reads of blocks and heads, and writes, differed by less than the runs did, which was a factor of 2 to 7. Beside 256 concurrent writes, `/health` had 328 to 1,382 responses a second, against 838 to 3,227 before.
 
 **Still open.** Over 20,000 clients that reconnect after each refusal delayed a write on a new connection by up to 3.4 s, as did floods that saturated HAProxy's two cores.
-HAProxy also has no limit for each address, so idle clients can take all of its connections: 10,000 with a limit of 20,000 descriptors.
 
 **Tests.** `pipelined_requests_of_one_address_delay_another_task_by_few_requests` and `one_app_has_at_most_256_synchronizations_in_progress`.
