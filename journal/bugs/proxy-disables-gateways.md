@@ -19,5 +19,3 @@ While no gateway is ready, requests go to any that is reachable. The gateway ann
 **Cost.** The proxy has no cache, so only the gateways' own caches remain. A refused write with a body always needs a new connection.
 
 **Tests.** `scripts/check-haproxy`, which CI runs, `only_a_response_that_leaves_a_body_unread_closes_its_connection` and `a_client_that_sends_its_whole_body_slowly_gets_the_refusal`.
-
-**Still open.** The proxy closes no download, so a read of a block that reaches a hung gateway before that is disabled waits for `timeout server`, which is 3 minutes. An independent test gave up after 20 s.
