@@ -235,11 +235,16 @@ impl Context {
 
     /// A busy writer takes no new round, so it reads the grant again while its quota delays it.
     pub fn start_grant_refresh(self: &Arc<Self>) {
+        if self.admission.is_quota_exhausted() {
+            self.start_grant_lookup();
+        }
+    }
+
+    /// Reads and applies the validators' grant, at most once in `GRANT_REFRESH_INTERVAL` of each epoch.
+    pub fn start_grant_lookup(self: &Arc<Self>) {
         {
             let (mut last, epoch) = (self.grant_refresh.lock(), self.client.network.epoch());
-            if (last.0.elapsed() < GRANT_REFRESH_INTERVAL && last.1 == epoch)
-                || !self.admission.is_quota_exhausted()
-            {
+            if last.0.elapsed() < GRANT_REFRESH_INTERVAL && last.1 == epoch {
                 return;
             }
             *last = (Instant::now(), epoch);

@@ -457,6 +457,8 @@ impl Exchange {
             };
             if self.collector().count_refusals(is_app_limit) > context.thresholds().max_faulty() {
                 (context.client.congestion_window).release_app_writes(context.app_id);
+                // The quota may have been lowered, and each retry of an upload uses the shared link.
+                context.start_grant_lookup();
             }
             self.start_head_check();
             self.start_blob_fetch();

@@ -108,15 +108,14 @@ async fn an_app_whose_writes_stall_does_not_block_the_others() {
 }
 
 /// The writers' grants have a higher quota than the validators allow, as after a cut or beside a second process.
-#[tokio::test(start_paused = true)]
-async fn apps_above_their_quota_do_not_delay_the_others() {
+/// Returns the highest latency of another app on their uplink.
+async fn measure_latency_beside_refused_apps(retry_after_ms: u64) -> Duration {
     let apps = open_apps(6);
     for (_, writer) in &apps {
         post_block(writer, 0).await.unwrap();
     }
     let ((_, light_writer), refused_apps) = apps.split_first().unwrap();
     let post_refused_blobs = async |(cluster, writer): &(Arc<Cluster>, Writer)| {
-        let retry_after_ms = 20_000;
         cluster.set_fault(
             ALL,
             Fault::Refuses(Refusal::QuotaExceeded { retry_after_ms }),
@@ -124,15 +123,34 @@ async fn apps_above_their_quota_do_not_delay_the_others() {
         join_all((0..8).map(|number| writer.post_blob(vec![number; 128 << 10].into()))).await
     };
     let post_light_blocks = async {
-        // The refused uploads have left the uplink by then, and are repeated after 10 s.
+        // The first attempts of the refused uploads have left the uplink by then.
         sleep(6 * SECOND).await;
         offer_blocks(light_writer, false, 30, SECOND / 10).await
     };
     let refused_posts = join_all(refused_apps.iter().map(post_refused_blobs));
+    let mut max_latency = Duration::ZERO;
     for (result, latency) in join(refused_posts, post_light_blocks).await.1 {
         result.unwrap();
-        assert!(latency < SECOND / 10, "{latency:?}");
+        max_latency = max_latency.max(latency);
     }
+    max_latency
+}
+
+/// The refused uploads are repeated only after the measurement.
+#[tokio::test(start_paused = true)]
+async fn apps_above_their_quota_do_not_delay_the_others() {
+    let latency = measure_latency_beside_refused_apps(20_000).await;
+    assert!(latency < SECOND / 10, "{latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: retries of refused uploads fill the uplink")]
+async fn known_issue_retries_of_refused_uploads_do_not_delay_other_apps() {
+    let latency = measure_latency_beside_refused_apps(500).await;
+    assert!(
+        latency < SECOND / 2,
+        "known issue: retries of refused uploads fill the uplink: {latency:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -73,7 +73,7 @@ async fn a_call_that_the_quota_cannot_admit_in_time_is_refused_at_once() {
     assert_eq!(cluster.list_signed_headers().len(), 1);
 }
 
-fn publish_default_quota(cluster: &Cluster) {
+fn publish_quota(cluster: &Cluster, quota: Quota) {
     let (admin_key, app_id) = (testing::create_admin_key(), cluster.key.app_id());
     let grant = AppGrant::sign(
         &admin_key,
@@ -81,11 +81,36 @@ fn publish_default_quota(cluster: &Cluster) {
         app_id,
         String::new(),
         1,
-        Quota::default(),
+        quota,
     );
     cluster.map_validators(ALL, |validator| {
         validator.app_state.grant = Some(grant.clone())
     });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_writer_follows_a_lowered_quota() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    sleep(TIMEOUT).await;
+    let quota = Quota {
+        requests_per_second: 1,
+        ..Quota::default()
+    };
+    publish_quota(&cluster, quota);
+    let retry_after_ms = 1000;
+    cluster.set_fault(
+        ALL,
+        Fault::Refuses(Refusal::QuotaExceeded { retry_after_ms }),
+    );
+    let clear_faults = async {
+        sleep(Duration::from_millis(500)).await;
+        cluster.clear_faults();
+    };
+    let (result, ()) = tokio::join!(writer.post_blob(create_block(0)), clear_faults);
+    result.unwrap();
+    let results = join_all((1..30).map(|number| writer.post_blob(create_block(number)))).await;
+    assert_matches!(results.last(), Some(Err(WriteError::Overloaded { .. })));
 }
 
 #[tokio::test(start_paused = true)]
@@ -96,7 +121,7 @@ async fn a_busy_writer_follows_a_raised_quota() {
     };
     let cluster = Cluster::with_quota(Parameters::default(), quota);
     let writer = cluster.start_writer().await;
-    publish_default_quota(&cluster);
+    publish_quota(&cluster, Quota::default());
     let results = offer_blocks(&writer, false, 100, Duration::from_millis(200)).await;
     for (result, latency) in &results[75..] {
         assert!(result.is_ok() && *latency < 10 * ROUND_TRIP, "{latency:?}");
@@ -110,7 +135,7 @@ async fn a_later_grant_at_the_validators_replaces_the_quota() {
         ..Quota::default()
     };
     let cluster = Cluster::with_quota(Parameters::default(), quota);
-    publish_default_quota(&cluster);
+    publish_quota(&cluster, Quota::default());
     let results = offer_blocks(&cluster.start_writer().await, false, 50, Duration::ZERO).await;
     assert!(results.iter().all(|(result, _)| result.is_ok()));
 }
