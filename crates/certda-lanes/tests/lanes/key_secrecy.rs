@@ -45,11 +45,13 @@ pub fn signing_leaves_nothing_on_the_stack_that_depends_on_the_key(backend: &dyn
         .chain(unhinted)
     {
         let (length, is_hinted) = (messages.len(), messages[0].1.is_some());
+        // Both keys sign from one address, since half of an address looks like a secret.
+        let mut key = Box::new(keys[0].clone());
         let stacks = [0, 1, 1, 0].map(|key_index| {
-            let key = &keys[key_index];
+            *key = keys[key_index].clone();
             let mut stack = vec![0; INSPECTED_STACK_WORDS];
             take_unused_stack(&mut stack);
-            black_box(backend.sign_messages(&messages, DOMAIN, key));
+            black_box(backend.sign_messages(&messages, DOMAIN, &key));
             take_unused_stack(&mut stack);
             stack
         });
