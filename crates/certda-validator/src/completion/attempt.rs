@@ -304,11 +304,9 @@ impl Validator {
                 && !self.publish_current_proof(proof, &completion).await
             {
                 // The holders of the blob's own fragments may still be a quorum.
-                completion.timestamp = select_state_timestamp(
-                    &self.network,
-                    body.timestamp(),
-                    self.get_proposal_time(),
-                );
+                let time = self.select_second_timestamp(now, Instant::now()).await;
+                completion.timestamp =
+                    select_state_timestamp(&self.network, body.timestamp(), time);
             }
         }
         let (signed_at, is_blob) = (body.timestamp(), subject.state_header().is_none());

@@ -89,6 +89,36 @@ async fn a_completer_renews_the_proof_before_it_certifies_the_state() {
     finish_test(&world);
 }
 
+/// Validators 4 to 6 answer as if they had deleted the expired proof. The other voters reserve the
+/// renewal's timestamp for the header, and refuse any other one for `MIN_STATE_VOTE_INTERVAL`.
+#[tokio::test(start_paused = true)]
+async fn a_state_is_completed_after_a_failed_renewal_of_its_proof() {
+    let world = start_custom_network(7, &[], RETENTION).await;
+    for index in to_indexes(&[4, 5, 6]) {
+        script_responses(&world, index, |request| match request {
+            Request::RenewProof { proof_blob_id, .. } => {
+                let blob_id = *proof_blob_id;
+                Some(Response::Refused(Refusal::MissingFragment { blob_id }))
+            }
+            _ => None,
+        });
+        sleep(Duration::from_secs(20)).await;
+    }
+    let app = create_app(&world);
+    let draft = app.create_draft(None, false);
+    app.propose_blob(&draft, &to_indexes(&[1, 2, 3])).await;
+    sleep(Duration::from_secs(30)).await;
+    let proof = read_proof_certificate(&world, &draft).await;
+    let body = app.sign_header(&draft, world.read_true_time());
+    (app.propose_body(&body, &draft, &to_indexes(&[0, 1, 2, 3, 4]))).await;
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(count_overdue_votes(&world), 0.0);
+    let reader = create_reader(&world);
+    let state = reader.get_state(app.grant.app_id, 0).await.unwrap();
+    assert!(state.timestamp > proof.timestamp);
+    finish_test(&world);
+}
+
 /// The blob's holders refuse such a header, so as an ancestor it could never get a certificate.
 #[tokio::test(start_paused = true)]
 async fn a_header_that_names_the_invalid_blob_of_another_app_gets_no_vote() {
