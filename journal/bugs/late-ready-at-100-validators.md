@@ -87,7 +87,7 @@ A vote's first poll waited for four things in sequence: the holder's own first r
 The record does not show the share of each. All four exist to limit *completions*, and none is a reason to delay a poll.
 
 **Startup polls.** For 80 s after its start, a validator polls for each vote of its first 40 s once that is 4 s old, and again every 4 s, until the vote's first regular task.
-An inconclusive result begins the timeout, and `k` trusted claims cancel it. Such a poll completes, settles and gives up nothing.
+An inconclusive result begins the timeout, and any conclusive one cancels it. At first only `k` trusted claims did: an independent review found that a stale timeout could then give up a vote after one missed answer. Such a poll completes, settles and gives up nothing.
 
 **Late ranks retry for a recovering peer.** After the vote window, one inconclusive poll made a late rank wait the whole 60 s, although the next poll might have settled the vote.
 That is likely just after a partition, while links reconnect. It now retries with the usual backoff while a peer waits. Only a unit test covers this, and its gain was not measured.

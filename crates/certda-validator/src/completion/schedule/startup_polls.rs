@@ -58,7 +58,8 @@ impl Schedule {
                 entry.inconclusive_since.get_or_insert_with(Instant::now);
             }
             Some(Outcome::Postponed) => {}
-            Some(_) => entry.startup_poll_at = None,
+            // No later startup poll could cancel the timeout.
+            Some(_) => (entry.startup_poll_at, entry.inconclusive_since) = (None, None),
         }
     }
 }

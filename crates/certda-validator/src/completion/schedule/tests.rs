@@ -170,6 +170,7 @@ async fn only_an_inconclusive_startup_poll_before_the_first_task_begins_the_time
         (inconclusive, inconclusive, false, true),
         (inconclusive, postponed, false, true),
         (inconclusive, None, false, false),
+        (inconclusive, Some(Outcome::ShortOfHolders), false, false),
         (inconclusive, inconclusive, true, false),
         (postponed, inconclusive, false, false),
         (Some(Outcome::ShortOfHolders), inconclusive, false, false),
